@@ -16,10 +16,26 @@ capacity alone, and a report that repeats the same fills renews nothing.
 **Tests.** `Pool.DoesNotOvercorrectWhileTheReportedFillsAreStale`, and the unchanged
 `test_any_mix_of_volumes_fills_the_drive_groups_evenly`.
 
+## The preference for the log's drive group
+
+One report let a shard prefer that drive group for 0.5% of the pool, although the preference aims at a deviation of 0.2 points. It now lasts for
+0.2% of that drive group, so a drive group of under 500 segments gets none.
+
 ## The spread just after a pass
 
-`Pool.SpreadsDataToANewDriveGroupUnderLoad` once required a spread under 3 points at its last instant, where it is 4.85. That instant is
-0.2 s after a pass that relocated nothing, and deleted only dead segments: the fills fell from 76.3% each to 70.1%, 65.6% and 64.4%.
-Placement cannot know which segments will die together, and only keeping garbage would hide the difference, so the product is unchanged.
-The test now requires under 1.5 points before each deletion, when the disks are fullest, and that only a deletion takes the spread above 3.
-The original form is `Pool.ExpectedFailureFinalSpreadUnderLoadIsBelowThreePoints`.
+A pass frees the segments that died together, and they lie on random drive groups. In `Pool.SpreadUnderLoadIsBelowThreePointsJustAfterEachPass`,
+a segment is 0.5% of a drive group and a pass frees 64. A pass now predicts the fills that it will leave, and takes further victims on the fuller drive groups.
+The table has seeds 1 to 16. About 107 of the relocated segments fill the added drive group.
+
+| Further victims | Highest spread, in points | Seeds above 3 | Relocated segments |
+|---|---|---|---|
+| None | 3.4 to 5.5 | 16 | |
+| None, and deletion batches interleave the drive groups | 3.1 to 5.5 | 16 | 105 to 121 |
+| Up to 50% live | 5.7 to 12.8 | 16 | 243 with seed 1 |
+| Up to 50% live, interleaved | 1.4 to 2.4 | 0 | 243 with seed 1 |
+| Up to 25% live, interleaved, only if the fills were even | 1.7 to 3.8 | 4 | 112 to 165 |
+| **Up to 10% live, likewise** | 1.6 to 4.2 | 1 | 108 to 122 |
+
+The third row was worse because the first batch of deletions held the victims of only two drive groups. The fourth has the best spread, and was rejected:
+the added drive group came to hold all the garbage, which hid a difference of about 20 points in live data from the rebalancer.
+A pass that finds no nearly empty segment can still leave over 3 points until placement corrects them.

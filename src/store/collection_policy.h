@@ -65,6 +65,7 @@ struct CollectionPlan {
     uint64_t min_segment_size = 0;  // A smaller segment is a victim whatever its garbage.
     uint64_t bytes_to_encrypt = 0;  // So are segments with plaintext, up to this many live bytes.
     DriveGroupBytes bytes_to_move;  // If not empty, the only victims are this many bytes of each drive group.
+    PoolSpace pool;                 // At the start of the pass.
 };
 
 constexpr uint64_t get_small_segment_size(size_t segment_block_capacity) {

@@ -245,6 +245,7 @@ void Compactor::abandon_pass(const RunList& runs, const Run* unreadable_run) {
 Task<> Compactor::collect_garbage(CollectionPlan plan) {
     const Instant start_time = get_time();
     if (plan.is_rebalancing()) rebalancer_.record_pass_start(start_time);
+    plan.pool = pool_;
     plan.max_step_block_count = max_step_block_count_;
     const double stored_bytes = get_usage().stored_bytes;
     const double share = stored_bytes / (stored_bytes + other_stored_bytes_);

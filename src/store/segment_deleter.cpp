@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+#include <ranges>
+
 #include "common/mutation.h"
 #include "io/retry.h"
 
@@ -23,6 +26,19 @@ constexpr int kMaxAttemptCount = 3;
 constexpr size_t kMaxConcurrentRetryCount = 4;
 // A read that found a segment in the map before a merge has this long to fetch it, and then needs the bucket.
 constexpr Duration kReadGracePeriod = 10ms;
+
+// Each batch then frees the same fraction of every drive group's segments.
+void interleave_drive_groups(std::vector<SegmentUsage>& segments, const ShardAddress& shard) {
+    std::map<size_t, std::vector<SegmentUsage>> segments_by_drive_group;
+    for (const SegmentUsage& segment : segments)
+        segments_by_drive_group[shard.get_drive_group(segment.id)].push_back(segment);
+    std::multimap<double, SegmentUsage> segments_by_fraction;
+    for (const auto& [drive_group, members] : segments_by_drive_group) {
+        for (size_t index = 0; index < members.size(); ++index)
+            segments_by_fraction.emplace((index + 0.5) / members.size(), members[index]);
+    }
+    std::ranges::copy(segments_by_fraction | std::views::values, segments.begin());
+}
 
 std::vector<SegmentUsage> select_orphans(std::vector<SegmentUsage> segments, const RunList& runs, SegmentId floor) {
     std::vector<SegmentId> held;
@@ -113,6 +129,7 @@ Task<> SegmentDeleter::delete_objects(std::vector<SegmentUsage> segments) {
     if (!search_timer.is_pending() && --overdue_search_count_ == 0 && !deferred_segments_.empty())
         scope_.spawn(delete_objects(std::exchange(deferred_segments_, {})));
     search_timer.cancel();
+    interleave_drive_groups(segments, jobs_.get_address());
     for (std::span remaining(segments); !remaining.empty();) {
         const std::span batch = remaining.first(std::min(remaining.size(), SegmentStorage::kDeletionBatchSize));
         remaining = remaining.subspan(batch.size());

@@ -26,8 +26,6 @@ constexpr double kMinCreditDeficit = 0.1;
 // falls to nothing as its fill exceeds the pool's by kMaxPreferredDeviation.
 constexpr double kLogDriveGroupPreference = 30;
 constexpr double kMaxPreferredDeviation = 0.002;  // Too little to keep the Rebalancer active.
-// The preference ends once a shard has written this fraction of the pool since the fills were reported.
-constexpr double kMaxPreferredFraction = 0.005;
 
 void prefer_drive_group(const PoolSpace& pool, size_t drive_group, std::vector<double>& shares) {
     if (drive_group >= shares.size() || !pool.drive_groups[drive_group].is_available ||
@@ -100,7 +98,10 @@ void SegmentAllocator::set_pool_space(const PoolSpace& pool) {
     if (reported_bytes_.sizes == pool.usage.drive_group_bytes.sizes) return;
     reported_bytes_ = pool.usage.drive_group_bytes;
     remaining_biased_count_ = kMaxBiasedFraction * pool.capacity_bytes / segment_size_;
-    remaining_preferred_count_ = kMaxPreferredFraction * pool.capacity_bytes / segment_size_;
+    // One report must not let the preference overshoot, so a drive group of few segments gets none.
+    const uint64_t capacity =
+        log_drive_group_ < pool.drive_groups.size() ? pool.drive_groups[log_drive_group_].capacity_bytes : 0;
+    remaining_preferred_count_ = kMaxPreferredDeviation * capacity / segment_size_;
 }
 
 SegmentId SegmentAllocator::allocate_id(Placement placement) {

@@ -1,7 +1,13 @@
 #include "store/victim_selection.h"
 
+#include <map>
+#include <ranges>
+
 namespace vdarray {
 namespace {
+
+constexpr double kMaxFillSpreadAfterPass = 0.015;
+constexpr double kMaxBalancingVictimLiveFraction = 0.1;
 
 // Bytes gained per byte read and written, times age: a young segment still loses blocks quickly, so waiting pays.
 // `age` is the number of newer segments in the shard.
@@ -19,6 +25,40 @@ int64_t get_bytes_to_reclaim(const CollectionPlan& plan, std::span<const Segment
         if (segment.live_block_count > 0) garbage_bytes += segment.get_garbage_bytes();
     }
     return plan.get_bytes_to_reclaim(garbage_bytes, live_bytes);
+}
+
+// The segments that die together lie on random drive groups. Further victims keep the other drive groups as empty.
+void add_balancing_victims(const ShardAddress& shard, const CollectionPlan& plan,
+                           std::span<const SegmentUsage> segments, std::span<const uint32_t> candidates,
+                           std::vector<uint32_t>& victims) {
+    const std::vector<DriveGroupCapacity>& drive_groups = plan.pool.drive_groups;
+    std::map<size_t, double> fills;
+    for (size_t index = 0; index < drive_groups.size(); ++index) {
+        if (drive_groups[index].capacity_bytes > 0) fills[index] = get_stored_fraction(plan.pool, index);
+    }
+    // Garbage must not compensate for a difference in live data, which the Rebalancer corrects.
+    if (fills.empty() || get_fill_spread(plan.pool) > kMaxFillSpreadAfterPass) return;
+    uint64_t relocated_bytes = 0;
+    const auto release_segment = [&](const SegmentUsage& segment) {
+        relocated_bytes += segment.live_bytes;
+        const size_t index = shard.get_drive_group(segment.id);
+        if (fills.contains(index)) fills[index] -= 1.0 * segment.stored_bytes / drive_groups[index].capacity_bytes;
+    };
+    std::vector<bool> is_victim(segments.size());
+    for (const uint32_t index : victims) is_victim[index] = true;
+    for (size_t index = 0; index < segments.size(); ++index) {
+        if (is_victim[index] || segments[index].live_block_count == 0) release_segment(segments[index]);
+    }
+    const double max_fill = std::ranges::min(fills | std::views::values) + kMaxFillSpreadAfterPass;
+    for (const uint32_t index : candidates) {
+        const SegmentUsage& segment = segments[index];
+        if (is_victim[index] || segment.get_live_fraction() > kMaxBalancingVictimLiveFraction ||
+            fills[shard.get_drive_group(segment.id)] <= max_fill)
+            continue;
+        if (relocated_bytes + segment.live_bytes > plan.max_relocated_bytes) return;
+        victims.push_back(index);
+        release_segment(segment);
+    }
 }
 
 }  // namespace
@@ -67,6 +107,7 @@ std::vector<uint32_t> select_victims(const ShardAddress& shard, const Collection
         if (segment.has_plaintext) encrypted_bytes += segment.live_bytes;
         moved_bytes.add_bytes(drive_group, segment.stored_bytes);
     }
+    if (!plan.is_rebalancing()) add_balancing_victims(shard, plan, segments, candidates, victims);
     // Blocks of similar age tend to be overwritten at a similar rate, so they are kept together.
     std::ranges::sort(victims, {}, get_id);
     return victims;

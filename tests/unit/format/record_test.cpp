@@ -57,14 +57,24 @@ TEST(RecordTest, ParityFragmentsRestoreACompressedPayload) {
     }
 }
 
-TEST(RecordTest, AcceptsOnlyVersions1And2) {
+TEST(RecordTest, AcceptsOnlyVersions1To3) {
     const Buffer fragment = make_fragments(make_record(kBlockSize))[3];
-    for (const uint8_t version : {0, 1, 2, 3}) {
+    for (const uint8_t version : {0, 1, 2, 3, 4}) {
         fragment.data()[offsetof(FragmentHeader, version)] = version;
         const uint32_t checksum = compute_crc32c(ByteSpan(fragment).subspan(sizeof(checksum)));
         std::memcpy(fragment.data(), &checksum, sizeof(checksum));
-        EXPECT_EQ(parse_buffer(fragment).has_value(), version == 1 || version == 2);
+        EXPECT_EQ(parse_buffer(fragment).has_value(), version >= 1 && version <= 3);
     }
+}
+
+TEST(RecordTest, ReplacementOfAnEncryptedWriteIsWellFormed) {
+    RecordHeader header = make_record(kBlockSize).header;
+    header.is_encrypted = true;
+    const Buffer fragment = make_fragments(make_replacement_record(header, Epoch{2}))[3];
+    const std::optional<FragmentView> view = parse_buffer(fragment);
+    ASSERT_TRUE(view.has_value());
+    EXPECT_EQ(view->header.record.operation, Operation::kLostWrite);
+    EXPECT_EQ(view->header.record.get_payload_size(), 0U);
 }
 
 TEST(RecordTest, RejectsEveryFlippedByte) {

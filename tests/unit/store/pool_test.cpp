@@ -1,6 +1,4 @@
 // Placement of segments on drive groups, rebalancing, and space accounting.
-#include <gtest/gtest-spi.h>
-
 #include "store/segment_placement.h"
 #include "store_fixture.h"
 
@@ -148,13 +146,17 @@ TEST_F(Pool, SpreadsDataToANewDriveGroupUnderLoad) {
     expect_blocks(0, kBlockCount);
 }
 
-// Expected failure: see journal/placement-overcorrected.md.
-TEST_F(Pool, ExpectedFailureFinalSpreadUnderLoadIsBelowThreePoints) {
+TEST_F(Pool, SpreadUnderLoadIsBelowThreePointsJustAfterEachPass) {
     start_pool({{kDataSize * 2 / 3}, {kDataSize * 2 / 3}});
     fill_blocks(0, kBlockCount);
     harness->drive_groups.push_back({kDataSize * 2 / 3});
-    overwrite_blocks(kBlockCount / 10, 60000);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_fill_spread(measure_pool()), 0.03), "get_fill_spread");
+    overwrite_blocks(kBlockCount / 10, 40000);
+    double max_spread = 0;
+    for (int step = 0; step < 400; ++step) {
+        overwrite_blocks(kBlockCount / 10, 50);
+        max_spread = std::max(max_spread, get_fill_spread(measure_pool()));
+    }
+    EXPECT_LT(max_spread, 0.03);
     expect_blocks(0, kBlockCount);
 }
 

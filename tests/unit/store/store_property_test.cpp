@@ -200,11 +200,13 @@ private:
         apply_change({Operation::kWrite, range, payload});
     }
 
+    size_t count_views(VolumeId family) const {
+        return std::ranges::count(views_ | std::views::values, family, &ViewModel::family);
+    }
+
     // A drop would also delete the other views of the family.
     void discard_volume(VolumeView head) {
-        const VolumeId family = views_.at(head).family;
-        const auto view_count = std::ranges::count(views_ | std::views::values, family, &ViewModel::family);
-        const bool can_drop = view_count == 1 && head.branch < kFirstDerivedBranchId;
+        const bool can_drop = count_views(views_.at(head).family) == 1 && head.branch < kFirstDerivedBranchId;
         apply_change({can_drop ? Operation::kDropVolume : Operation::kZeroRange, {head, 0, kVolumeSize}});
     }
 
@@ -249,6 +251,7 @@ private:
     void remove_view(VolumeView view) {
         views_.erase(view);
         catalog_.remove_view(view);
+        changes_.resize(harness_.get_durable_state().get_last_sequence());  // The last view of a family adds a drop.
     }
 
     void take_over_with_old_catalog(SimulationRandom& random) {
@@ -277,7 +280,13 @@ private:
         const Generation last_complete_generation = get_checkpoint_generation(checkpoint);
         set_checkpoint_generation(checkpoint, catalog_.get_last_generation());
         harness_.restore_from_bucket();
-        changes_.resize(harness_.get_durable_state().get_last_sequence());
+        // A restore repeats the deletions that its checkpoint can lack.
+        for (VolumeId family = 1; family <= kVolumeCount; ++family) {
+            if (count_views(family) == 0) harness_.apply_record(Operation::kDropVolume, family, 0, 0);
+        }
+        const DurableShardState& state = harness_.get_durable_state();
+        changes_.resize(state.checkpoint.flushed_sequence);
+        changes_.resize(state.get_last_sequence());
         for (auto entry = views_.begin(); entry != views_.end();) {
             if (const VolumeView view = (entry++)->first; view.generation > last_complete_generation) {
                 remove_view(view);
@@ -334,6 +343,10 @@ private:
         return std::ranges::equal(expected, actual);
     }
 
+    bool is_block_zero(VolumeView view, size_t index) {
+        return std::ranges::max(get_expected_bytes({view, index * kBlockSize, kBlockSize})) == 0;
+    }
+
     // Without `base_view`, checks the allocation.
     void check_changes(Range range, std::optional<VolumeView> base_view) {
         Store& store = harness_.get_store();
@@ -350,6 +363,10 @@ private:
                 RC_ASSERT(extent.length > 0U && extent.length <= range.length);
                 for (size_t index = range.offset / kBlockSize; index * kBlockSize < range.offset + extent.length;
                      ++index) {
+                    // Flush stores no block that partial discards have zeroed.
+                    if (!extent.is_allocated && is_block_zero(range.view, index) &&
+                        (!base_view || is_block_zero(*base_view, index)))
+                        continue;
                     RC_ASSERT(extent.is_allocated == (sequences[index] != base_sequences[index]));
                 }
                 range.offset += extent.length;

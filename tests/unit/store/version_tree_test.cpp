@@ -71,6 +71,7 @@ RC_GTEST_PROP(VersionPruner, KeepsExactlyTheBlocksThatViewsSee, (uint64_t seed, 
         VersionPruner(*pruning_tree, shard, is_base).prune_entries(history.stack);
         history.check_views(*tree);
     }
+    if (history.view_lengths.empty()) return;  // Only a drop deletes a family without views.
     std::set<uint32_t> seen_lengths{0};
     for (const auto& [view, length] : history.view_lengths) seen_lengths.insert(length);
     for (const MapEntry& entry : history.stack) RC_ASSERT(seen_lengths.contains(entry.location.length));
