@@ -24,11 +24,11 @@ TEST_F(SnapshotEditsTest, DeletedMemberFreesItsNameAtOnceAndItsBlocksOnRemoval) 
     take_snapshot("s");
     ASSERT_EQ(delete_snapshot(catalog, "data@s"), Status());
     EXPECT_THAT(list_snapshots(), ElementsAre("wal@s"));
-    const CatalogRemovals removals = CatalogRemovals::collect(catalog);
+    const std::set<VolumeView> members = list_deleted_snapshot_members(catalog);
     ASSERT_EQ(delete_snapshot(catalog, "s"), Status());
     take_snapshot("s");
     EXPECT_TRUE(is_retained({kData, 1}));
-    removals.apply_to(catalog);
+    remove_snapshot_members(catalog, members);
     EXPECT_FALSE(is_retained({kData, 1}));
     EXPECT_TRUE(is_retained({kWal, 1}));
     EXPECT_THAT(list_snapshots(), ElementsAre("data@s", "wal@s"));
@@ -49,7 +49,7 @@ TEST_F(SnapshotEditsTest, GrantedSnapshotHasItsOwnNamespaceUntilItsLastGrantEnds
     ASSERT_EQ(change_volume(catalog, "data", {.name = "main"}), Status());
     ASSERT_EQ(set_grants(catalog, "db", {"main@s"}, false), Status());
     EXPECT_EQ(catalog.find_namespace(id)->name, "main@s");
-    ASSERT_EQ(remove_host(catalog, "backup"), Status());
+    ASSERT_EQ(start_host_removal(catalog, "backup"), Status());
     EXPECT_EQ(catalog.find_namespace(id), nullptr);
 }
 

@@ -55,7 +55,40 @@ TEST_F(VolumeDeletionTest, OldestIsPurgedBeyondTheLimit) {
         ASSERT_EQ(create_volumes(catalog, {"temporary"}, kGiB, ""), Status());
         delete_volume(catalog, catalog.next_volume_id - 1, kTimeMs);
     }
-    EXPECT_THAT(CatalogRemovals::collect(catalog).volumes, ElementsAre(kData));
+    EXPECT_THAT(list_removable_volumes(catalog), ElementsAre(kData));
+}
+
+TEST_F(VolumeDeletionTest, FamilyIsDroppedOnlyWithItsLastVolume) {
+    take_snapshot("s");
+    ASSERT_EQ(clone_snapshot(catalog, "data@s", "copy"), Status());
+    const VolumeId clone_id = catalog.find_volume("copy")->id;
+    delete_volume(catalog, clone_id, kTimeMs);
+    purge_volume(catalog, kData);
+    EXPECT_THAT(list_emptied_families(catalog, list_removable_volumes(catalog)), IsEmpty());
+    apply_removals();
+    purge_volume(catalog, clone_id);
+    EXPECT_THAT(list_emptied_families(catalog, list_removable_volumes(catalog)),
+                ElementsAre(testing::Field(&DeletedVolume::id, kData)));
+}
+
+TEST_F(VolumeDeletionTest, PendingHoldKeepsAVolumeThatIsDeletedAndThenPurged) {
+    catalog.holds[catalog.next_hold_id++] = {"nightly"};
+    delete_volume(catalog, kData, kTimeMs);
+    purge_volume(catalog, kData);
+    EXPECT_THAT(list_removable_volumes(catalog), IsEmpty());
+    catalog.holds.begin()->second.state = HoldState::kActive;
+    EXPECT_THAT(list_removable_volumes(catalog), ElementsAre(kData));
+}
+
+TEST_F(VolumeDeletionTest, UndeleteDoesNotReviveAnEarlierRequest) {
+    ASSERT_EQ(set_grants(catalog, "db", {"data"}, true), Status());
+    const uint64_t request_version = ++catalog.version;
+    delete_volume(catalog, kData, kTimeMs);
+    ++catalog.version;
+    ASSERT_EQ(undelete_volume(catalog, "data", std::nullopt, "data"), Status());
+    const HostAccess access = catalog.resolve_host_access({"192.0.2.1"});
+    EXPECT_FALSE(access.is_volume_visible_since(kData, request_version));
+    EXPECT_TRUE(access.is_volume_visible_since(kData, ++catalog.version));
 }
 
 TEST(PurgePolicyTest, PurgesForGrowthBeforeThePoolIsFullButNotForOverwritesOrTwice) {
