@@ -10,7 +10,7 @@
 namespace vdarray {
 
 // Of Catalog::event_log. A nearly full catalog has a lower limit: see controller/catalog_size.h.
-constexpr size_t kMaxEventLogSize = 128 * kKiB;
+constexpr size_t kMaxEventLogSize = 160 * kKiB;
 
 // The first two record requests to the admin API.
 enum class EventKind : uint8_t { kChange, kRefusal, kFailure, kRecovery, kTakeover, kStall, kRefill };

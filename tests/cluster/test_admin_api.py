@@ -29,7 +29,10 @@ def make_strict(schema):
 def test_every_operation_matches_the_openapi_description(cluster, node):
     document = yaml.safe_load(send_request(cluster, "GET", "/v1/openapi.yaml", node=node)[1])
     request_bodies = {
-        "createVolumes": {"names": ["example"], "size_bytes": MIB},
+        "createVolumes": {"names": ["example"], "size_bytes": MIB, "group": "example"},
+        "changeVolumeGroup": {"quota_bytes": MIB},
+        "cloneVolumeGroup": {"snapshot": "example", "name": "clones"},
+        "rollBackVolumeGroup": {"snapshot": "example"},
         "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
         "createSnapshot": {"name": "example", "volumes": ["example"]},
         "addSchedule": {"name": "example", "has_all_volumes": True, "interval_seconds": 3600, "keep_count": 1},
@@ -211,7 +214,8 @@ def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
 
     health_series = 'vdarray_array_health{health="healthy"}'
     wait_until(lambda: shared_cluster.get_metrics("controller-1")[health_series] == 1, f"{health_series} is 1")
-    samples = shared_cluster.get_metrics("controller-1") | shared_cluster.get_metrics("drive-00")
+    samples = shared_cluster.get_metrics("controller-1", shared_cluster.get_token())
+    samples |= shared_cluster.get_metrics("drive-00")
     rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
     used_metrics = {metric for rule in rules for metric in re.findall(r"vdarray_\w+", rule["expr"])}
     absent_metrics = used_metrics - {series.partition("{")[0] for series in samples}

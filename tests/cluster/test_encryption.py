@@ -182,6 +182,7 @@ def test_a_released_array_is_encrypted_without_rewriting_its_data(image_cluster)
     for volume in volumes:
         cluster.write_volume(volume, data)
     cluster.run_cli("array", "hold", "earlier")
+    hold_names = [hold["name"] for hold in cluster.get_status()["holds"]]  # Most images have one already.
     cluster.run_cli("snapshot", "create", "first", "only-in-snapshot")
     for volume in volumes[1:]:
         with cluster.open_volume(volume) as handle:
@@ -197,9 +198,10 @@ def test_a_released_array_is_encrypted_without_rewriting_its_data(image_cluster)
     cluster.start()
     cluster.write_volume("cards", data[:MIB])
     status = cluster.wait_for_status(lambda status: status["encryption"]["plaintext_bytes"] == 0, "none is left")
-    assert status["encryption"]["plaintext_holds"] == ["earlier"]
+    assert status["encryption"]["plaintext_holds"] == hold_names
     assert find_plaintext(cluster) == {OBJECT_STORE}
-    cluster.run_cli("array", "release", "earlier")
+    for name in hold_names:
+        cluster.run_cli("array", "release", name)
     wait_until(lambda: not find_plaintext(cluster), "the objects of the hold are deleted", interval=0.5)
 
     assert cluster.read_volume("cards", len(data)) == cluster.read_volume("only-in-snapshot@first", len(data)) == data

@@ -83,7 +83,7 @@ def test_each_of_400_volumes_has_its_own_figures(shared_cluster):
             "both requests are counted")
         text = shared_cluster.run_cli("volume", "show", "vol317").stdout
         listed = {entry["name"]: entry for entry in fetch_json(shared_cluster, "/v1/volume-statistics")}
-        samples = shared_cluster.get_metrics("controller-1")
+        samples = shared_cluster.get_metrics("controller-1", shared_cluster.get_token())
     assert volume["hosts"] == listed["vol317"]["hosts"] == ["127.0.0.1", "db-1"]
     assert volume["paths"] == [
         {"host": "db-1", "address": "127.0.0.1", "protocol": "nvme", "controller": "controller-0"},

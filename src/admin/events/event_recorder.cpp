@@ -14,6 +14,8 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kStoreTimeout = 1s;
 constexpr Duration kFullLogTimeout = 3s;  // A burst of changes can outrun the uploads.
 constexpr Duration kFullLogPollInterval = 50ms;
+// This part of the log is kept for recovery changes, so that their events are durable when other changes are refused.
+constexpr size_t kRecoveryReserveDivisor = 8;
 
 void set_state(std::map<std::string, ReportedState>& states, const StateChange& state, uint64_t time_ms) {
     states.erase(state.subject);
@@ -62,7 +64,8 @@ Task<Result<ArrayEvent>> EventRecorder::start_change(ArrayEvent change, bool is_
 Task<Status> EventRecorder::store_change(ArrayEvent change) {
     const CatalogUpdate update = [change](Catalog& catalog) {
         const size_t size_limit = compute_event_log_limit(catalog);
-        if (try_to_store_event(catalog.event_log, change, size_limit)) return Status();
+        if (try_to_store_event(catalog.event_log, change, size_limit - size_limit / kRecoveryReserveDivisor))
+            return Status();
         if (size_limit < kEventLogReserve) return absl::OutOfRangeError("only a change can make room in the catalog");
         return make_error(StatusCode::kResourceExhausted,
                           "the audit log is full until the object store accepts uploads; see `vdarray status`");
@@ -115,9 +118,8 @@ uint64_t EventRecorder::add_edit(PendingEdit edit) {
 
 // Changes are dropped last.
 void EventRecorder::drop_oldest_edit() {
-    const auto entry = std::ranges::find_if(pending_edits_, [](const auto& entry) {
-        return !entry.second.event || entry.second.event->kind != EventKind::kChange;
-    });
+    const auto entry =
+        std::ranges::find_if(pending_edits_, [](const auto& entry) { return !entry.second.is_change(); });
     const auto dropped = pending_edits_.extract(entry == pending_edits_.end() ? pending_edits_.begin() : entry);
     if (dropped.mapped().event) ++dropped_event_count_;
 }
@@ -153,9 +155,14 @@ std::vector<uint64_t> EventRecorder::apply_edits(const PendingEdits& edits, Cata
     return finished_numbers;
 }
 
+bool EventRecorder::has_pending_change() const {
+    return std::ranges::any_of(pending_edits_, [](const auto& entry) { return entry.second.is_change(); });
+}
+
 Task<> EventRecorder::run_commits() {
     while (true) {
-        if (!is_commit_urgent_) co_await commit_requested_.wait_for(kCommitInterval);
+        if (!is_commit_urgent_)
+            co_await commit_requested_.wait_for(has_pending_change() ? kRetryInterval : kCommitInterval);
         is_commit_urgent_ = false;
         if (pending_edits_.empty()) continue;
         const uint64_t end_number = next_edit_number_;

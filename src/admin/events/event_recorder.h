@@ -34,6 +34,8 @@ public:
 
 private:
     struct PendingEdit {
+        bool is_change() const { return event && event->kind == EventKind::kChange; }
+
         std::optional<ArrayEvent> event;
         std::optional<StateChange> state;  // Only with an event.
         uint64_t removed_event_id = 0;
@@ -45,6 +47,7 @@ private:
 
     ArrayEvent initialize_event(ArrayEvent event) const;
     uint64_t add_edit(PendingEdit edit);
+    bool has_pending_change() const;
     void drop_oldest_edit();
     Task<Status> store_change(ArrayEvent change);
     Task<> wait_until_stored(uint64_t edit_number);

@@ -18,6 +18,8 @@ KIB, MIB = 2**10, 2**20
 BINARY = os.path.abspath(os.environ.get("VDARRAY", "build/release/vdarray"))
 BASE_PORT = int(os.environ.get("VDARRAY_BASE_PORT", 19000))
 WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="restore-", dir="/dev/shm"))
+KEY_PATH = WORK_DIRECTORY / "encryption.key"  # Shared, so that each array can restore the others.
+KEY_PATH.write_text(os.urandom(32).hex())
 IS_CONTROL = "--control" in sys.argv
 CONTROLLERS = ["controller-0", "controller-1"]
 VOLUMES = [f"volume-{index}" for index in range(8)]
@@ -80,7 +82,8 @@ class Array:
         return run_binary(*arguments, "--directory", self.directory, **options)
 
     def start_array(self, *settings, drive_count=14):
-        options = [f"--set={setting}" for setting in ("store.flush_age=200ms", *settings)]
+        settings = ("store.flush_age=200ms", f"encryption.key_file={KEY_PATH}", *settings)
+        options = [f"--set={setting}" for setting in settings]
         self.run_cli("cluster", "up", "--base-port", self.base_port, "--drive-count", drive_count, *options)
         return self
 

@@ -42,7 +42,8 @@ class Clone:
         self.array = copy.copy(array)
         self.array.directory, self.array.processes = array.work_directory / "clone", {}
         (self.array.directory / "logs").mkdir(parents=True)
-        paths = [array.directory / name for name in [*DRIVES, "vdarray.toml", "array.secret", "admin.token"]]
+        names = [*DRIVES, "vdarray.toml", "array.secret", "admin.token", "encryption.key"]
+        paths = [array.directory / name for name in names]
         subprocess.run(["cp", "-a", *paths, self.array.directory], check=True)
         address = ("127.0.0.1", array.nodes[OBJECT_STORE]["s3_port"])
         listener = self.run_function(lambda: socket.create_server(address, backlog=1024))
