@@ -34,8 +34,9 @@ class BlockCipher {
 public:
     BlockCipher(const KeyRing& keys, Random& random) : keys_(keys), random_(random) {}
 
+    DataKeyNumber get_active_key_number() const { return keys_.get_active_number(); }
     // Once true, it stays true.
-    bool is_active() const { return keys_.get_active_number() != 0; }
+    bool is_active() const { return get_active_key_number() != 0; }
     // False once every block and record is encrypted. Plaintext would then bypass authentication.
     bool accepts_plaintext() const { return keys_.accepts_plaintext(); }
     // Writes kEncryptionOverhead bytes more than `plaintext` has. Requires is_active().

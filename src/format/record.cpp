@@ -21,11 +21,9 @@ uint16_t compute_record_checksum(const RecordHeader& header) { return compute_cr
 
 bool is_well_formed(const FragmentHeader& header) {
     const RecordHeader& record = header.record;
-    const uint8_t min_version = record.is_encrypted || record.operation == Operation::kMarker ? 3
-                                : record.is_compressed()                                      ? 2
-                                                                                              : 1;
+    const uint8_t min_version = record.is_encrypted || record.is_marker() ? 3 : record.is_compressed() ? 2 : 1;
     return header.version >= min_version && header.version <= kFragmentVersion && header.index < kDriveGroupSize &&
-           record.operation >= Operation::kWrite && record.operation <= Operation::kMarker &&
+           record.operation >= Operation::kWrite && record.operation <= Operation::kRepeatedMarker &&
            (!record.is_write() || record.length <= kMaxRecordPayload) &&
            record.get_plaintext_size() <= record.get_data_size() &&
            (!record.is_encrypted || record.get_data_size() > 0) && record.offset % kSectorSize == 0 &&

@@ -13,7 +13,14 @@ namespace vdarray {
 // kLostWrite replaces a write whose payload is destroyed. Reads of its range fail until that is overwritten.
 // A marker starts the generation in RecordHeader::volume, and has no range or origin. kDropVolume has a family there,
 // and deletes all of its branches. Other records have their branch there. See format/versions.h.
-enum class Operation : uint8_t { kWrite = 1, kZeroRange = 2, kDropVolume = 3, kLostWrite = 4, kMarker = 5 };
+enum class Operation : uint8_t {
+    kWrite = 1,
+    kZeroRange = 2,
+    kDropVolume = 3,
+    kLostWrite = 4,
+    kMarker = 5,
+    kRepeatedMarker = 6,  // Follows a takeover, and so is not at the position of the generation's snapshot.
+};
 
 constexpr size_t kCompressedUnitSize = 16;
 constexpr size_t kEncryptionOverhead = 32;  // Per block, or part of one.
@@ -41,6 +48,7 @@ struct RecordHeader {
 
     Sequence get_commit_sequence() const { return sequence - commit_distance; }
     bool is_compressed() const { return compressed_unit_count > 0; }
+    bool is_marker() const { return operation == Operation::kMarker || operation == Operation::kRepeatedMarker; }
     bool is_write() const { return operation == Operation::kWrite || operation == Operation::kLostWrite; }
     // The bytes that the host wrote.
     size_t get_data_size() const { return operation == Operation::kWrite ? length : 0; }

@@ -9,8 +9,10 @@
 #include "common/codec.h"
 #include "common/offset_bitmap.h"
 #include "common/types.h"
+#include "format/encryption_state.h"
 #include "format/lineage.h"
 #include "format/object_keys.h"
+#include "format/retained_datasets.h"
 
 namespace vdarray {
 
@@ -63,10 +65,14 @@ struct Checkpoint {
     uint64_t catalog_version = 0;
     // The shard's last deletions in that catalog. An older catalog can list these volumes, whose data may be gone.
     std::vector<VolumeId> deleted_volumes;
-    bool may_be_outdated = false;  // A forced takeover has accepted it, although a later one may have existed.
+    bool may_be_outdated = false;        // A forced takeover has accepted it, although a later one may have existed.
+    DataKeyNumber highest_data_key = 0;  // An older catalog can lack it.
+    RetainedSnapshots retained_snapshots;
+    std::optional<RetainedHeads> retained_heads;  // Absent if they are unknown or too many.
 
     VDARRAY_TAGGED_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms, kSinceVersion3,
-                          catalog_version, deleted_volumes, may_be_outdated)
+                          catalog_version, deleted_volumes, may_be_outdated, kSinceVersion4, highest_data_key,
+                          retained_snapshots, retained_heads)
 };
 
 // Names the earlier root of the shard that a hold keeps in the bucket.

@@ -64,7 +64,7 @@ uint64_t Memtable::index_record(const RecordHeader& header) {
         sizeof(Record) + std::max(header.get_payload_size(), header.get_data_size() / kMaxCompressionRatio);
     size_ += size;
 
-    if (header.operation == Operation::kMarker) {
+    if (header.is_marker()) {
         marker_generation_ = header.volume;
         // Snapshots during an outage of the bucket leave many small memtables.
         if (blocks_.size() <= kMaxRehashedBlockCount) blocks_.rehash(0);

@@ -98,6 +98,15 @@ def remove_machine_state(cluster):
     path.write_text(json.dumps(document, indent=2))
 
 
+def write_image(cluster, image_path):
+    remove_machine_state(cluster)
+    run_command(
+        "tar", "--create", "--xz", "--sparse", "--hole-detection=raw", "--sort=name", "--owner=0", "--group=0",
+        "--exclude=logs", "--exclude=array.secret", "--exclude=admin.token",
+        f"--file={image_path}", f"--directory={cluster.scratch_directory}", "array", "expected",
+    )
+
+
 def main():
     image_path = IMAGE_DIRECTORY / f"array-{run_vdarray('--version').stdout.split()[-1]}.tar.xz"
     if image_path.exists():
@@ -108,12 +117,7 @@ def main():
         expected_directory = cluster.scratch_directory / "expected"
         expected_directory.mkdir()
         fill_array(cluster, expected_directory)
-        remove_machine_state(cluster)
-        run_command(
-            "tar", "--create", "--xz", "--sparse", "--hole-detection=raw", "--sort=name", "--owner=0", "--group=0",
-            "--exclude=logs", "--exclude=array.secret", "--exclude=admin.token",
-            f"--file={image_path}", f"--directory={cluster.scratch_directory}", "array", "expected",
-        )
+        write_image(cluster, image_path)
     print(f"wrote {image_path}: {image_path.stat().st_size} bytes")
 
 

@@ -4,10 +4,12 @@ import json
 import os
 import shutil
 
+import nbd
 import pytest
 
 from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, run_vdarray, wait_until
 from make_array_image import HOLD_NAME, IMAGE_DIRECTORY
+from make_damaged_image import LOST_OFFSET
 from slot_file import list_local_strips
 
 IMAGE_PATHS = sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz"))
@@ -61,6 +63,39 @@ def test_image_can_be_snapshotted_cloned_and_rolled_back(image_cluster):
         cluster.run_cli("volume", "rollback", snapshot["name"])
         for export_name in [snapshot["name"], f"{name}-clone", name]:
             assert cluster.read_volume(export_name, len(content)) == content, export_name
+
+
+def encrypt_array(cluster):
+    cluster.stop()
+    cluster.start({"encryption.key_file": "encryption.key"})
+    cluster.wait_for_status(lambda status: status["encryption"]["state"] == "on", "no plaintext remains")
+
+
+def test_image_can_be_encrypted_with_a_snapshot(image_cluster):
+    image_cluster.start().run_cli("snapshot", "create", "plaintext", "--all")
+    encrypt_array(image_cluster)
+    verify_array(image_cluster, image_cluster, "acknowledged")
+    content = (image_cluster.scratch_directory / "expected/ledger.acknowledged").read_bytes()
+    assert image_cluster.read_volume("ledger@plaintext", len(content)) == content
+
+
+def test_incomplete_block_and_lost_write_of_format_3_survive_a_snapshot_and_encryption(make_cluster):
+    cluster = make_cluster()
+    image_path = IMAGE_DIRECTORY / "damaged-0.5.0.tar.xz"
+    run_command("tar", "--extract", "--no-same-owner", "--file", image_path, cwd=cluster.scratch_directory)
+    content = (cluster.scratch_directory / "expected/ledger").read_bytes()
+
+    def verify_export(name):
+        assert cluster.read_volume(name, LOST_OFFSET) == content[:LOST_OFFSET]
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            cluster.read_volume(name, 4 * KIB, LOST_OFFSET)
+
+    cluster.start().run_cli("snapshot", "create", "damaged", "ledger")
+    verify_export("ledger")
+    cluster.write_volume("ledger", content[LOST_OFFSET:], LOST_OFFSET)
+    encrypt_array(cluster)
+    verify_export("ledger@damaged")
+    assert cluster.read_volume("ledger", len(content)) == content
 
 
 def test_image_ignores_drives_appended_during_the_upgrade(image_cluster):

@@ -3,7 +3,7 @@
 namespace vdarray {
 
 void AppliedPieceTable::add_record(const RecordHeader& header) {
-    if (header.operation == Operation::kMarker) return;
+    if (header.is_marker()) return;
     AppliedPieces& entry = entries_[header.origin_controller];
     // A controller never retries a piece of an earlier session.
     if (entry.session != header.origin_session) entry = {.session = header.origin_session};

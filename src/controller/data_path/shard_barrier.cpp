@@ -6,12 +6,13 @@ namespace vdarray {
 
 void ShardBarrier::order_marker(Generation generation, Duration timeout) {
     generation_ = generation;
+    operation_ = Operation::kMarker;
     hold_.start(timeout, on_release_);
     append_marker();
 }
 
 void ShardBarrier::append_marker() {
-    const RecordHeader header{.volume = generation_, .operation = Operation::kMarker};
+    const RecordHeader header{.volume = generation_, .operation = operation_};
     is_marker_waiting_ = !queue_.has_room_for(header);
     if (!is_marker_waiting_) queue_.append({header});
 }

@@ -16,6 +16,7 @@ public:
     // Makes the marker of `generation` precede the next write. It has no effect in a shard that has reached it.
     void repeat_marker(Generation generation) {
         generation_ = generation;
+        operation_ = Operation::kRepeatedMarker;
         is_marker_waiting_ = true;
     }
     bool can_order_marker(Generation generation) const { return generation > generation_; }
@@ -28,7 +29,7 @@ public:
     // Call for every committed record.
     void record_commit(const RecordHeader& header) {
         if (is_marker_waiting_) append_marker();
-        if (header.operation != Operation::kMarker) return;
+        if (!header.is_marker()) return;
         committed_generation_ = header.volume;
         marker_committed_.notify_all();
     }
@@ -39,6 +40,7 @@ private:
     RecordQueue& queue_;
     const std::function<void()> on_release_;
     Generation generation_ = 0;
+    Operation operation_ = Operation::kMarker;
     Generation committed_generation_ = 0;
     bool is_marker_waiting_ = false;  // For room in the queue, or for the first write.
     Timer hold_;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRootBackupDelay = 2s;
 constexpr Duration kAdmissionRetryInterval = 5ms;
+constexpr size_t kReservedRootSize = 11 * kKiB;  // For epoch ranges and holds, which can be added after a checkpoint.
 
 // The tails of all of a drive group's shards must fit in the part of a log device that is reserved for repair.
 // Logs move one at a time, so the limit stays that of the original drive groups. A device can be smaller than this
@@ -317,7 +318,7 @@ void ShardOwner::on_commit(Record record) {
     store_->apply(std::move(record));
     barrier_.record_commit(header);
     admit_waiting_pieces();
-    if (header.operation == Operation::kMarker) return;
+    if (header.is_marker()) return;
     report_mutation_result(
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
@@ -325,7 +326,7 @@ void ShardOwner::on_commit(Record record) {
 // The records that a branch inherits precede a committed marker, so every later takeover recovers them.
 bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
     return std::ranges::any_of(unrepaired_headers_, [&](const RecordHeader& header) {
-        return header.operation != Operation::kMarker && header.volume == request.get_view().branch &&
+        return !header.is_marker() && header.volume == request.get_view().branch &&
                (header.operation == Operation::kDropVolume || request.operation != IoOperation::kRead ||
                 (header.offset < request.offset + request.length && request.offset < header.offset + header.length));
     });
@@ -356,6 +357,10 @@ Task<> ShardOwner::serve_read(Piece piece) {
                                      : store_->get_allocation(view, request.offset, request.length));
         result = extents.ok() ? IoResult{.extents = *std::move(extents)} : make_read_failure(extents.status());
     }
+    // The store has awaited the recovered markers.
+    if (result.status == IoStatus::kOk && !is_replaying_headers_ &&
+        (datasets_.is_snapshot_damaged(view) || datasets_.is_snapshot_damaged(request.base_view)))
+        result = {.status = IoStatus::kDataLoss};
     if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
         co_await confirmation;
     } else {
@@ -416,19 +421,23 @@ Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
     if (!is_replaying_headers_) co_return;
     const auto applied_pieces = std::make_shared<AppliedPieceTable>(applied_pieces_);
     const auto unrepaired_headers = std::make_shared<std::vector<RecordHeader>>();
-    const auto add_header = [applied_pieces, unrepaired_headers, commit_sequence = log_.get_root().commit_sequence,
+    const auto marked_generations = std::make_shared<std::vector<Generation>>();
+    const auto add_header = [applied_pieces, marked_generations, unrepaired_headers,
+                             commit_sequence = log_.get_root().commit_sequence,
                              consumer = std::move(consumer)](const RecordHeader& header) {
         if (header.sequence <= commit_sequence) {
             applied_pieces->add_record(header);
         } else {
             unrepaired_headers->push_back(header);
         }
+        if (header.operation == Operation::kMarker) marked_generations->push_back(header.volume);
         consumer(header);
     };
     const BackgroundThread& thread = select_background_thread();
     co_await log_.scan_recovered_headers(add_header, *thread.tasks, *thread.log_reader);
     applied_pieces_ = *applied_pieces;
     unrepaired_headers_ = std::move(*unrepaired_headers);
+    for (const Generation generation : *marked_generations) datasets_.record_recovered_marker(generation);
     is_replaying_headers_ = false;
     for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
     start_pieces(std::exchange(deferred_mutations_, {}));
@@ -454,6 +463,10 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
     for (const RecordHeader& header : unrepaired_headers_) {
         if (header.sequence <= checkpoint.flushed_sequence) applied_pieces.add_record(header);
     }
+    checkpoint.highest_data_key = cipher_.get_active_key_number();
+    const size_t used_size =
+        encode(checkpoint).size() + encode(applied_pieces.get_entries()).size() + kReservedRootSize;
+    datasets_.describe_checkpoint(checkpoint, *catalog_, kMaxDataRootSize - std::min(kMaxDataRootSize, used_size));
     co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces.get_entries());
 }
 
@@ -482,6 +495,11 @@ ShardStatus ShardOwner::get_status() const {
     store.redundancy.is_clone_running = log_.is_clone_running();
     store.redundancy.root_revision = log_.get_root().revision;
     store.redundancy.copied_root_revision = log_.get_copied_revision();
+    if (!is_replaying_headers_) {
+        const std::vector<VolumeView>& damaged = datasets_.list_damaged_snapshots(*catalog_);
+        std::copy_n(damaged.begin(), std::min(damaged.size(), ShardRedundancy::kMaxReportedSnapshotCount),
+                    std::back_inserter(store.redundancy.unreadable_snapshots));
+    }
     // A verification waits for a retry of the failed reads, unless that is stuck.
     constexpr Duration kReadRetryTimeout = 20s;
     const Instant verification_time = log_.get_last_verification_time();

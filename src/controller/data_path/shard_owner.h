@@ -9,6 +9,7 @@
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
 #include "controller/data_path/shard_barrier.h"
+#include "controller/data_path/shard_datasets.h"
 #include "controller/data_path/shard_holds.h"
 #include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
@@ -144,6 +145,7 @@ private:
 
     ShardLog log_;
     ShardBarrier barrier_;
+    ShardDatasets datasets_{log_.get_root(), *catalog_};
     std::unique_ptr<Store> store_;
     FailedReads failed_reads_;
     std::optional<ShardHolds> holds_;

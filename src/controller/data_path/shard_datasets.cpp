@@ -1,0 +1,74 @@
+#include "controller/data_path/shard_datasets.h"
+
+#include <algorithm>
+
+#include "store/manifest.h"
+#include "store/version_tree.h"
+
+namespace vdarray {
+namespace {
+
+std::set<VolumeId> list_families(const Catalog& catalog, ShardId shard) {
+    std::set<VolumeId> families;
+    const auto add_volume = [&](const Volume& volume) {
+        if (volume.shard == shard) families.insert(catalog.version_tree->get_family(volume.get_view().branch));
+    };
+    for (const auto& [id, volume] : catalog.volumes) add_volume(volume);
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) add_volume(deleted.volume);
+    return families;
+}
+
+std::vector<VolumeView> list_datasets(const VersionTree& tree, const std::set<VolumeId>& families) {
+    std::vector<VolumeView> datasets;
+    for (const VolumeId family : families) {
+        const ViewRange range = tree.get_family_views(family);
+        for (const OwnedView& owned : tree.get_views().subspan(range.begin, range.get_count()))
+            datasets.push_back(owned.view);
+    }
+    return datasets;
+}
+
+}  // namespace
+
+ShardDatasets::ShardDatasets(const Root& root, const Catalog& catalog)
+    : shard_(root.shard), retained_(root.checkpoint.retained_snapshots) {
+    const Generation flushed_generation = get_checkpoint_generation(root.checkpoint);
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (!snapshot.is_pending() && snapshot.generation > flushed_generation)
+            unmarked_generations_.insert(snapshot.generation);
+    }
+}
+
+const std::vector<VolumeView>& ShardDatasets::list_damaged_snapshots(const Catalog& catalog) const {
+    if (std::exchange(listed_tree_, catalog.version_tree).lock() != catalog.version_tree) {
+        damaged_snapshots_ = list_datasets(*catalog.version_tree, list_families(catalog, shard_));
+        std::erase_if(damaged_snapshots_, [this](VolumeView view) { return !is_snapshot_damaged(view); });
+    }
+    return damaged_snapshots_;
+}
+
+void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size) {
+    const VersionTree& tree = *catalog.version_tree;
+    const std::set<VolumeId> families = list_families(catalog, shard_);
+    // An earlier owner can have had a later catalog.
+    std::vector<VolumeView> snapshots = retained_.list_snapshots();
+    std::erase_if(snapshots, [&](VolumeView view) { return tree.can_resolve_view(view); });
+    RetainedHeads heads;
+    for (const VolumeView view : list_datasets(tree, families)) {
+        if (!view.is_head() && !is_snapshot_damaged(view)) snapshots.push_back(view);
+        if (view.is_head() && view.branch >= kFirstDerivedBranchId) heads.derived_branches.push_back(view.branch);
+    }
+    std::ranges::sort(heads.derived_branches);
+    for (const VolumeId family : families) {
+        if (tree.find_view({family}) == nullptr) heads.omitted_first_branches.push_back(family);
+    }
+    if (const size_t size = encode(heads).size(); size <= max_size / 2) {
+        checkpoint.retained_heads = std::move(heads);
+        max_size -= size;
+    }
+    const Generation limit = std::min(get_checkpoint_generation(checkpoint) + 1, catalog.branches.next_generation);
+    retained_ = RetainedSnapshots::make(snapshots, std::max(limit, retained_.generation_limit), max_size);
+    checkpoint.retained_snapshots = retained_;
+}
+
+}  // namespace vdarray

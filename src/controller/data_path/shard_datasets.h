@@ -1,0 +1,36 @@
+// Compares the catalog's snapshots with what one shard has of them. See docs/recovery.md.
+#pragma once
+
+#include <set>
+
+#include "controller/catalog.h"
+#include "format/root.h"
+
+namespace vdarray {
+
+// After a forced takeover, a snapshot is damaged if the log has lost its marker, or if the catalog predates its
+// deletion.
+class ShardDatasets {
+public:
+    ShardDatasets(const Root& root, const Catalog& catalog);
+
+    // Call for each Operation::kMarker of the recovered log, before the other methods.
+    void record_recovered_marker(Generation generation) { unmarked_generations_.erase(generation); }
+
+    bool is_snapshot_damaged(VolumeView view) const {
+        return !view.is_head() &&
+               (unmarked_generations_.contains(view.generation) || retained_.is_snapshot_omitted(view));
+    }
+    const std::vector<VolumeView>& list_damaged_snapshots(const Catalog& catalog) const;
+    // Sets the retained datasets of `checkpoint`, in about `max_size` bytes at most.
+    void describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size);
+
+private:
+    const ShardId shard_;
+    RetainedSnapshots retained_;
+    std::set<Generation> unmarked_generations_;  // Includes those of snapshots without a member in this shard.
+    mutable std::weak_ptr<const VersionTree> listed_tree_;
+    mutable std::vector<VolumeView> damaged_snapshots_;  // Of `listed_tree_`.
+};
+
+}  // namespace vdarray

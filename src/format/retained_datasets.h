@@ -1,0 +1,35 @@
+// Which snapshots and volumes a shard's checkpoint has the blocks of. A catalog that is older than the checkpoint, or
+// that has outlived some of the shard's records, can list others, whose reads would return wrong data.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "format/versions.h"
+
+namespace vdarray {
+
+struct RetainedSnapshots {
+    // Lowers `generation_limit` until the encoded result has about `max_size` bytes at most.
+    static RetainedSnapshots make(std::span<const VolumeView> snapshots, Generation generation_limit, size_t max_size);
+
+    bool is_snapshot_omitted(VolumeView snapshot) const;
+    std::vector<VolumeView> list_snapshots() const;
+
+    Generation generation_limit = 0;  // Nothing is known about the snapshots from this generation on.
+    std::map<std::vector<BranchId>, std::vector<Generation>> generations_by_branches;  // Each vector is ascending.
+
+    VDARRAY_TAGGED_FIELDS(generation_limit, generations_by_branches)
+};
+
+struct RetainedHeads {
+    // `branch` is that of a volume in a catalog that is not later than the checkpoint's.
+    bool is_head_omitted(BranchId branch) const;
+
+    std::vector<BranchId> derived_branches;        // Ascending.
+    std::vector<BranchId> omitted_first_branches;  // Ascending. Of the families that have other datasets.
+
+    VDARRAY_TAGGED_FIELDS(derived_branches, omitted_first_branches)
+};
+
+}  // namespace vdarray
