@@ -16,6 +16,7 @@ constexpr uint64_t kMaxDistanceAhead = 256 * kKiB;
 constexpr uint64_t kMaxDistanceBehind = 1 * kMiB;
 // A checkpoint writes a few adjacent pages by chance, and rewrites whole pages, but never extends a previous write.
 constexpr int kMinStreamScore = 4;
+constexpr int kMinRewrittenPageCount = 2;  // For a log that writes whole pages.
 constexpr int kMaxScore = 64;
 constexpr size_t kMaxTrackedKeyCount = 16384;
 constexpr uint16_t kFirstRewriteStream = 6;  // Shared streams have even ids. RequestScheduler uses 2 and 4.
@@ -33,13 +34,12 @@ bool StreamDetector::TrackedStream::is_near_head(const Extent& extent) const {
 
 bool StreamDetector::TrackedStream::try_to_continue(Extent extent) {
     if (!is_near_head(extent)) return false;
-    // A second write of one page shows nothing, but a log can also commit twice within a block.
+    // A log can commit twice within the block at its head. A second write of any other page shows nothing.
     const auto is_extended = [&](const Extent& other) {
         return other.is_rewritten_by(extent) && extent.end != other.end;
     };
     const auto is_adjacent = [&](const Extent& other) { return other.end == extent.get_start(); };
-    const bool is_rewrite = is_extended(head) || (stream.is_log && head.is_rewritten_by(extent)) ||
-                            std::ranges::any_of(out_of_order_extents, is_extended);
+    const bool is_rewrite = head.is_rewritten_by(extent) || std::ranges::any_of(out_of_order_extents, is_extended);
     // The adjacent pages of a checkpoint just beyond a log must not take over its head.
     if (!is_rewrite && !is_adjacent(head) &&
         (stream.is_log || std::ranges::none_of(out_of_order_extents, is_adjacent))) {
@@ -91,17 +91,19 @@ StreamDetector::Stream StreamDetector::add_candidate(uint64_t key, Extent extent
         Extent& candidate = get_candidate(position);
         if (candidate.end == extent.end && candidate.is_rewritten_by(extent)) {
             extent.score = std::min(candidate.score + 1, kMaxScore);
-            extent.has_page_rewrite = true;
+            extent.is_page_rewrite = true;
+            extent.rewritten_page_count = candidate.rewritten_page_count + !candidate.is_page_rewrite;
             break;
         }
-        TrackedStream tracked{
-            .head = candidate,
-            .start_position = candidate.get_start(),
-            .stream = {static_cast<uint16_t>(extent.end * kHashMultiplier >> 48 | 1), candidate.has_page_rewrite}};
+        TrackedStream tracked{.head = candidate,
+                              .start_position = candidate.get_start(),
+                              .stream = {static_cast<uint16_t>(extent.end * kHashMultiplier >> 48 | 1),
+                                         candidate.rewritten_page_count >= kMinRewrittenPageCount}};
         if (!tracked.try_to_continue(extent)) continue;
         extent = tracked.head;
-        extent.has_page_rewrite = std::exchange(candidate, {}).has_page_rewrite;
-        if (extent.score < kMinStreamScore) break;
+        extent.rewritten_page_count = candidate.is_page_rewrite ? candidate.rewritten_page_count : 0;
+        candidate = {};
+        if (!tracked.stream.is_log && (extent.score < kMinStreamScore || extent.rewritten_page_count > 0)) break;
         track_stream(key, tracked);
         return tracked.stream;
     }
@@ -111,7 +113,7 @@ StreamDetector::Stream StreamDetector::add_candidate(uint64_t key, Extent extent
     } else {
         --candidate.score;
     }
-    if (!extent.has_page_rewrite) return {};
+    if (extent.rewritten_page_count == 0) return {};
     // Either a log that has not advanced yet, or one of a checkpoint's many pages, which must not each become a flow.
     // Pages with a similar number of rewrites share a stream.
     return {.id = static_cast<uint16_t>(kFirstRewriteStream + 2 * std::bit_width(extent.score / 2U))};

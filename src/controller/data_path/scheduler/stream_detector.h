@@ -29,7 +29,9 @@ private:
         uint32_t length = 0;
         bool is_write = false;
         uint8_t score = 0;  // Rises with each continuation, and falls with each collision or request out of order.
-        bool has_page_rewrite = false;  // Of a candidate: it or a predecessor ended where the write before it did.
+        // These two are only for candidates.
+        bool is_page_rewrite = false;      // It ends where the write before it did.
+        uint8_t rewritten_page_count = 0;  // Of the adjacent pages that end with this one, or just before it.
     };
     struct TrackedStream {
         bool is_near_head(const Extent& extent) const;
