@@ -48,6 +48,7 @@ public:
     }
     // Damages every unflushed record that starts at `first_sector`. Each log write must hold one record.
     void destroy_record(uint32_t first_sector, size_t damage_offset = kChecksumOffset, size_t intact_count = 0) {
+        script.wait_for(1ms);  // A further fragment can be in flight when the write is acknowledged.
         size_t fragment_count = 0;
         for (SimulatedDrive& drive : script.scenario.array.drives) {
             for (const auto& [index, block] : SimulatedDevice::Contents(drive.device.contents)) {
