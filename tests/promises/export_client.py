@@ -37,10 +37,10 @@ class ExportClient:
                 raise ConnectionError(f"{controller['name']} refused {name}: {error}") from error
             yield connection
 
-    async def read_regions(self, name, offsets):
+    async def read_regions(self, name, offsets, protocols=("nbd", "nvme")):
         """Returns the data of the region at each of offsets."""
         requests = [("read", offset, REGION_SIZE, b"") for offset in offsets]
-        return await self._send_requests(lambda: name, random.choice(["nbd", "nvme"]), requests)
+        return await self._send_requests(lambda: name, random.choice(protocols), requests)
 
     async def write_ranges(self, name, requests):
         """requests are disjoint (kind, offset, length, data). The generation fences those of earlier attempts."""

@@ -3,6 +3,7 @@
 import time
 
 from records import CONTROLLERS, DRIVE_GROUPS, OBJECT_STORE
+from rotations import repeat_command
 
 DRIVE_LOSS_KINDS = ["wipe", "wipe", "old_log", "corrupt"]
 DRIVE_FAULT_KINDS = [*DRIVE_LOSS_KINDS, "kill", "pause", "wipe_local_disk"]
@@ -121,6 +122,14 @@ def revert_drive_group(array, random):
     array.inject_faults(dict.fromkeys(CONTROLLERS, "kill"))
 
 
+def force_takeover_after_three_lost_logs(array, random):
+    """A healthy array has 5 fragments of each write, so 2 remain, and every write must survive."""
+    array.inject_faults(dict.fromkeys(random.sample(random.choice(DRIVE_GROUPS), 3), "wipe")
+                        | dict.fromkeys(CONTROLLERS, "kill"))
+    array.recover_nodes()
+    repeat_command(array, "controller", "force-takeover", "--accept-data-loss")
+
+
 # A run starts with these in order, so that a short one covers P1, P3 and P4.
 SCENARIOS = [
     lose_controller_and_drives,
@@ -138,4 +147,5 @@ SCENARIOS = [
     restart_drained_controller,
     hang_single_bucket_requests,
     revert_drive_group,
+    force_takeover_after_three_lost_logs,
 ]

@@ -12,7 +12,7 @@ import tomllib
 import urllib.request
 from pathlib import Path
 
-from records import CONTROLLERS, DEPOSED_KIND, Fault, get_time
+from records import CONTROLLERS, DEPOSED_KIND, DRIVE_GROUPS, OBJECT_STORE, Fault, get_time
 
 # Frequent flushes and small disks, so that faults also hit flushing and garbage collection.
 SETTINGS = ["store.flush_age=3s", "drive.data_capacity=512MiB"]
@@ -33,16 +33,18 @@ class FaultyArray:
         self.directory = directory
         self.scenario = None  # The name under which faults are recorded.
         self.faults = []
+        self.hold_interval = None  # The start and end times of the last `array hold`.
         self._binary = binary
         self._random = random_source
         self._active_faults = {}
         self._peer_view_counts = {}  # By paused controller: _count_peer_views at the start of its pause.
 
-    def run_cli(self, *arguments):
-        result = subprocess.run([self._binary, *arguments, "--directory", self.directory], capture_output=True,
-                                text=True)
+    def run_cli(self, *arguments, uses_config=False):
+        selection = ["--config", self.directory / "vdarray.toml"] if uses_config else ["--directory", self.directory]
+        result = subprocess.run([self._binary, *arguments, *selection], capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"{arguments} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+        return result.stdout
 
     def start(self, base_port, settings):
         port_options = ["--base-port", str(base_port)] if base_port else []
@@ -57,6 +59,16 @@ class FaultyArray:
         self.run_cli("status", "--wait-until-healthy", RECOVERY_TIMEOUT)
         for name, node in self._get_nodes().items():
             self._check_running(name, node["pid"])
+
+    def restore_hold(self, name):
+        """Restores the hold onto blank drives. The array must be stopped."""
+        self.run_cli("cluster", "start-node", OBJECT_STORE)
+        for drive in DRIVE_GROUPS[0] + DRIVE_GROUPS[1]:
+            self.run_cli("cluster", "start-node", drive, "--wipe")
+        self.run_cli("array", "restore", "--hold", name, uses_config=True)
+        for controller in CONTROLLERS:
+            self.run_cli("cluster", "start-node", controller)
+        self.wait_until_healthy()
 
     def count_shard_moves(self, destination):
         """destination is "worker" or "controller"."""

@@ -78,7 +78,8 @@ class Step:
     cut: export is a new snapshot of the loaded volume `source`, from an instant between start_time and end_time.
     dependent write: extents were written to a loaded volume. end_time is infinite without a reply.
     snapshot, clone, rollback, undelete: export received the contents of source, which had no writer.
-    write, read: extents, as in Operation, were written to or returned by export.
+    write, read: extents, as in Operation, were written to or returned by export. A read's source is the loaded
+        volume from which export derives.
     map: extents are the (offset, length) ranges that the array reports as changed between source and export.
     failure: the action `export` timed out or got an I/O error, which source describes.
     """

@@ -16,14 +16,14 @@ def replace_file(path, text):
     temporary_path.replace(path)
 
 
-def repeat_command(array, *arguments):
-    """Repeats a rotation until it succeeds, or reports that an interrupted attempt has completed it."""
+def repeat_command(array, *arguments, completion_text="already uses"):
+    """Repeats a command until it succeeds, or completion_text in its error shows that an earlier attempt did."""
     end_time = get_time() + ROTATION_TIMEOUT
     while True:
         try:
             return array.run_cli(*arguments)
         except RuntimeError as error:
-            if "already uses" in str(error):
+            if completion_text in str(error):
                 return
             if get_time() > end_time:
                 raise
@@ -41,7 +41,3 @@ def rotate_key(array):
 def rotate_secret(array):
     replace_file(array.directory / "array.secret", secrets.token_hex(32) + "\n")
     repeat_command(array, "array", "rotate-secret")
-
-
-# One for each scenario in turn.
-ROTATIONS = [rotate_key, None, rotate_secret, None]

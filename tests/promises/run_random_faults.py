@@ -16,9 +16,13 @@ from pathlib import Path
 from check_record import MAX_EXAMPLE_COUNT, check_record
 from fault_scenarios import SCENARIOS
 from faulty_array import FaultyArray
+from hold_restore import record_restored_snapshots, renew_hold
 from plaintext_check import find_plaintext_files
 from records import FAULTS_FILE, VOLUMES_FILE, get_time, write_record
-from rotations import ROTATIONS
+from rotations import rotate_key, rotate_secret
+
+# One for each scenario in turn.
+MAINTENANCE_ACTIONS = [rotate_key, renew_hold, rotate_secret, None]
 
 
 @contextlib.contextmanager
@@ -39,21 +43,21 @@ def record_workload(arguments, array, record_directory):
         raise RuntimeError(f"the workload exited with {workload.returncode}")
 
 
-def run_scenario(array, random_source, scenario, rotate):
-    """rotate, unless it is None, starts either just before the first fault or during the faults."""
-    def run_rotation():
-        if rotate:
-            time.sleep(max(rotation_delay, 0))
-            rotate(array)
-            print(f"{get_time():.3f} completed {rotate.__name__}", flush=True)
+def run_scenario(array, random_source, scenario, run_maintenance):
+    """run_maintenance, unless it is None, starts either just before the first fault or during the faults."""
+    def run_action():
+        if run_maintenance:
+            time.sleep(max(action_delay, 0))
+            run_maintenance(array)
+            print(f"{get_time():.3f} completed {run_maintenance.__name__}", flush=True)
 
-    rotation_delay = random.choice([random.uniform(-0.1, 0), random.uniform(0, 1)])
+    action_delay = random.choice([random.uniform(-0.1, 0), random.uniform(0, 1)])
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        rotation = executor.submit(run_rotation)
-        time.sleep(max(-rotation_delay, 0))
+        completion = executor.submit(run_action)
+        time.sleep(max(-action_delay, 0))
         scenario(array, random_source)
         array.recover_nodes()
-        rotation.result()
+        completion.result()
     array.wait_until_healthy()
 
 
@@ -63,7 +67,7 @@ def run_scenarios(array, random_source, duration):
     for index, scenario in enumerate(itertools.takewhile(lambda _: get_time() < end_time, scenarios)):
         array.scenario = scenario.__name__
         print(f"{get_time():.3f} scenario {index + 1}: {array.scenario}", flush=True)
-        run_scenario(array, random_source, scenario, ROTATIONS[index % len(ROTATIONS)])
+        run_scenario(array, random_source, scenario, MAINTENANCE_ACTIONS[index % len(MAINTENANCE_ACTIONS)])
         time.sleep(random_source.uniform(0.5, 2))
 
 
@@ -95,6 +99,10 @@ def main():
         array.save_log_snapshots()
         with record_workload(arguments, array, record_directory):
             run_scenarios(array, random_source, arguments.duration)
+        array.stop()
+        plaintext_files = find_plaintext_files(array.directory)  # A restore wipes the drives.
+        if array.hold_interval:
+            record_restored_snapshots(array, record_directory)
     finally:
         array.stop()
         with open(record_directory / FAULTS_FILE, "w") as file:
@@ -103,7 +111,6 @@ def main():
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The check ends its worker processes with SIGTERM.
     for destination in ("worker", "controller"):
         print(f"shard moves to another {destination}: {array.count_shard_moves(destination)}")
-    plaintext_files = find_plaintext_files(array.directory)
     print(f"files with plaintext: {len(plaintext_files)}", *plaintext_files[:MAX_EXAMPLE_COUNT], sep="\n  ")
     if check_record(record_directory) > 0 or plaintext_files:
         return f"the record and the nodes' logs are in {arguments.output_directory}"

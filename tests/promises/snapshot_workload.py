@@ -169,7 +169,7 @@ class SnapshotWorkload:
             volume, start_time = self._origins[export], get_time()
             offsets = [region.offset for region in self._regions[volume["name"]]]
             replies = await self._client.read_regions(export, offsets)
-            self._record_step("read", export, start_time, extents=[
+            self._record_step("read", export, start_time, source=volume["name"], extents=[
                 extent for offset, data in zip(offsets, replies)
                 for extent in decode_payload(volume["id"], offset, data)])
 

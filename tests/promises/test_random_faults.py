@@ -17,3 +17,4 @@ def test_promises_hold_under_random_faults():
     shutil.rmtree(scratch_directory)
     assert "writes sent to a deposed controller" in result.stdout
     assert "'cut'" in result.stdout, "the run took no snapshot"
+    assert "snapshots read from the restored hold" in result.stdout

@@ -16,8 +16,10 @@ def test_final_reads_wait_for_the_pending_requests_of_other_volumes(monkeypatch)
     async def run_workloads():
         barrier = workload.ProcessBarrier(len(clients))
         volume = {"id": 1, "name": "test", "size_bytes": 2**30}
-        runs = asyncio.gather(*(workload.Workload(volume, {}, "", io.StringIO()).run(None, lambda: True, barrier)
-                                for _ in clients))
+        regions = workload.create_regions(volume)
+        runs = asyncio.gather(*(
+            workload.Workload(volume, regions, {}, "", io.StringIO()).run(None, lambda: True, barrier)
+            for _ in clients))
         await asyncio.sleep(4 * POLL_INTERVAL)
         idle_client.submit.assert_not_called()
         busy_client.is_idle = True
