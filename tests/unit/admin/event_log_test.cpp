@@ -2,7 +2,9 @@
 
 #include "admin/events/event_query.h"
 #include "admin/events/event_recorder.h"
+#include "controller/catalog_size.h"
 #include "controller/event_log_edits.h"
+#include "controller/volume_deletion.h"
 #include "support/simulation.h"
 
 namespace vdarray {
@@ -37,6 +39,7 @@ protected:
         CO_RETURN_IF_ERROR(update(*updated));
         EXPECT_LE(encode(updated->event_log).size(), kMaxEventLogSize);
         ++updated->version;
+        CO_RETURN_IF_ERROR(check_catalog_size(*updated, encode_catalog(*updated).size(), *catalog));
         catalog = updated;
         if (simulation.get_runtime().random.generate_fraction() < lost_reply_probability)
             co_return absl::UnavailableError("no reply");
@@ -55,6 +58,20 @@ protected:
     void record_large_changes(int count) {
         for (int index = 0; index < count; ++index) ASSERT_TRUE(record_change(std::string(4 * kKiB, 'x')).ok());
         simulation.run_for(5s);
+    }
+
+    // Volumes with NBD generations take `size` bytes in format version 3.
+    void load_version3_catalog(size_t size) {
+        Catalog stored{.array_id = 1, .shard_count = 1};
+        Volume volume{.name = "volume"};
+        for (int index = 0; index < 32; ++index) volume.client_generations[fmt::format("{:048}", index)] = 1;
+        const size_t volume_count = (size - encode(stored, 3).size()) / (sizeof(VolumeId) + encode(volume, 3).size());
+        while (stored.volumes.size() < volume_count) {
+            volume.id = stored.next_volume_id++;
+            stored.volumes[volume.id] = volume;
+        }
+        stored.bucket_locations[0].resize(size - encode(stored, 3).size());
+        catalog = std::make_shared<Catalog>(decode<Catalog>(encode(stored, 3), 3).value());
     }
 
     // Joins all pages. An event that was stored again after a lost reply can be on two of them.
@@ -144,6 +161,42 @@ TEST_F(EventLogTest, HourOfRefusalsDuringABucketOutageLeavesRoomForChanges) {
     for (const ArrayEvent& event : refusals) count += event.count;
     EXPECT_EQ(count, kRefusalCount);
     EXPECT_LE(refusals.size(), 7 * (RefusalLimiter::kMaxDetailCount + RefusalLimiter::kMaxSummaryCount + 1));
+}
+
+TEST_F(EventLogTest, FullCatalogOfFormatVersion3RecordsItsDeletions) {
+    for (const size_t size : {kMaxProvisionedCatalogSize, kMaxCatalogSize}) {
+        load_version3_catalog(size);
+        for (const VolumeId id : {1, 2, 3}) {
+            ASSERT_EQ(record_change("delete"), Status());
+            const CatalogUpdate update = [id](Catalog& updated) {
+                delete_volume(updated, id, /*time_ms=*/1);
+                return Status();
+            };
+            ASSERT_EQ(simulation.run_task(update_catalog(update)).status(), Status());
+        }
+        EXPECT_EQ(search_log().events.size(), 3);
+    }
+}
+
+TEST_F(EventLogTest, FullLogInAFullyProvisionedCatalogLeavesRoomForNbdGenerations) {
+    load_version3_catalog(kMaxProvisionedCatalogSize);
+    simulation.get_bucket().faults.is_unreachable = true;
+    while (record_change(std::string(4 * kKiB, 'x')).ok()) continue;
+    const CatalogUpdate update = [](Catalog& updated) {
+        for (auto& [id, volume] : updated.volumes) volume.client_generations[std::string(48, 'x')] = 1;
+        return Status();
+    };
+    EXPECT_EQ(simulation.run_task(update_catalog(update)).status(), Status());
+}
+
+TEST_F(EventLogTest, RecoveryIsDurableAtOnceWhileOtherChangesAreRefused) {
+    simulation.get_bucket().faults.is_unreachable = true;
+    while (record_change("create").ok()) continue;
+    ASSERT_TRUE(
+        simulation.run_task(controller->recorder.start_change(make_request_event(EventKind::kChange, "revoke"), true))
+            .ok());
+    restart_controller();
+    EXPECT_EQ(search_log().events.front().description, "revoke");
 }
 
 TEST_F(EventLogTest, RepeatedRefusalsShareACatalogUpdate) {
