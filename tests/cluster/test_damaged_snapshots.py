@@ -46,7 +46,8 @@ def write_and_snapshot(cluster, volume, snapshot_name):
 def create_volume_on_second_drive_group(cluster):
     cluster.create_volumes("a", "b", "c", "d")
     shards = cluster.get_status()["shards"]
-    return next(name for name, volume in cluster.list_volumes().items() if shards[volume["shard"]]["drive_group"] == 1)
+    volumes = cluster.list_volumes()
+    return next(name for name, volume in volumes.items() if shards[volume["shard"]]["log_drive_group"] == 1)
 
 
 def test_snapshot_of_lost_writes_stays_damaged_until_it_is_deleted(make_cluster):
