@@ -9,7 +9,7 @@ endfunction()
 
 add_asset(/ "text/html; charset=utf-8" dashboard.html)
 add_asset(/dashboard.css text/css dashboard.css)
-foreach(module dashboard elements event_list format history_charts overview volume_table)
+foreach(module dashboard elements event_list format history_charts overview stalls volume_table)
   add_asset(/${module}.js text/javascript ${module}.js)
 endforeach()
 add_asset(/v1/openapi.yaml application/yaml openapi.yaml)

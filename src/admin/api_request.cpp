@@ -61,6 +61,15 @@ Status read_unsigned_field(const Json& body, const char* field, std::optional<ui
     return {};
 }
 
+Result<uint64_t> read_seconds_field(const Json& body, const char* field, uint64_t max_seconds) {
+    constexpr uint64_t kSecondsPerDay = 86'400;
+    std::optional<uint64_t> seconds;
+    RETURN_IF_ERROR(read_unsigned_field(body, field, seconds));
+    if (!seconds || (*seconds > 0 && *seconds <= max_seconds)) return seconds.value_or(0);
+    return make_error(StatusCode::kInvalidArgument, "{} is {}; use 1 s to {} days", field, *seconds,
+                      max_seconds / kSecondsPerDay);
+}
+
 // A misspelled optional field would otherwise be ignored.
 Status check_field_names(const Json& body, std::initializer_list<std::string_view> names) {
     for (const auto& field : body.items()) {

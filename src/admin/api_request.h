@@ -28,6 +28,8 @@ struct ApiRequest {
 
 // Leaves `value` unchanged if the field is absent.
 Status read_unsigned_field(const Json& body, const char* field, std::optional<uint64_t>& value);
+// Returns 0 only if the field is absent.
+Result<uint64_t> read_seconds_field(const Json& body, const char* field, uint64_t max_seconds);
 Status check_field_names(const Json& body, std::initializer_list<std::string_view> names);
 Result<Json> make_empty_reply(const Status& status);
 

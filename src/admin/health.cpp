@@ -3,6 +3,20 @@
 #include "admin/health_checks/assessment.h"
 
 namespace vdarray {
+namespace {
+
+std::vector<std::string> list_stalled_volumes(const Config& config, const ArrayStatus& status) {
+    std::vector<std::string> names;
+    for (const auto& [id, volume] : status.catalog->volumes) {
+        if (volume.is_deleting || volume.shard >= status.shards.size()) continue;
+        const ShardStatus& shard = status.shards[volume.shard];
+        if (!shard.owner || shard.is_stalled(config.array.failure_timeout) || shard.backpressure >= 1)
+            names.push_back(volume.name);
+    }
+    return names;
+}
+
+}  // namespace
 
 HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     HealthAssessment assessment{config, status, {}};
@@ -27,6 +41,8 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_hosts(assessment);
     check_degraded_volumes(assessment);
     if (!report.problems.empty()) report.health = report.problems.front().health;
+    if (report.health == Health::kStalled && status.catalog)
+        report.stalled_volumes = list_stalled_volumes(config, status);
     report.is_redundant = std::ranges::all_of(report.problems, [](const Problem& problem) {
         return problem.health == Health::kHealthy || problem.action == kCapacityAction;
     });

@@ -23,7 +23,8 @@ struct DriveHealth {
 
 struct HealthReport {
     Health health = Health::kHealthy;
-    std::vector<Problem> problems;  // The most severe first.
+    std::vector<Problem> problems;             // The most severe first.
+    std::vector<std::string> stalled_volumes;  // Empty unless `health` is kStalled.
     std::vector<DriveHealth> drives;
     size_t tolerable_drive_failures = 0;  // In the drive group with the fewest members.
     size_t tolerable_controller_failures = 0;

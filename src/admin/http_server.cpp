@@ -235,18 +235,16 @@ void HttpServer::handle_protocol_error(const httplib::Request& request, httplib:
     record_refusal(request, arguments, absl::InvalidArgumentError(message)).IgnoreError();
 }
 
-Result<Json> HttpServer::serve_change(const httplib::Request& request, const Handler& handler, bool is_recovery) const {
+Result<Json> HttpServer::serve_change(const httplib::Request& request, const std::string& path, const Handler& handler,
+                                      bool is_recovery) const {
     ApiRequest arguments = parse_target(request);
     const Result<AdminUser> user = authenticate(request);
     if (!user.ok()) return record_refusal(request, arguments, user.status());
     arguments.user = user->name;
     const Result<Json> body = parse_body(request);
     if (body.ok()) arguments.body = *body;
-    if (user->role != AdminRole::kAdministrator) {
-        return record_refusal(request, arguments,
-                              make_error(StatusCode::kPermissionDenied,
-                                         "token {} is read-only; a change needs the administrator role", user->name));
-    }
+    if (const Status status = authorize_change(*user, request.method + ' ' + path, arguments.body); !status.ok())
+        return record_refusal(request, arguments, status);
     if (!body.ok()) return record_refusal(request, arguments, body.status());
     if (const Status status = read_preconditions(request, arguments); !status.ok())
         return record_refusal(request, arguments, status);
@@ -260,11 +258,11 @@ Result<Json> HttpServer::serve_change(const httplib::Request& request, const Han
 
 void HttpServer::add_route(HttpMethod method, const std::string& path, Handler handler, bool is_recovery) {
     const std::string pattern = absl::StrReplaceAll(path, {{"{name}", "([^/]{1,256})"}});
-    const httplib::Server::Handler serve = [this, method, is_recovery, handler = std::move(handler)](
+    const httplib::Server::Handler serve = [this, method, path, is_recovery, handler = std::move(handler)](
                                                const auto& request, auto& response) {
         set_result(response, method == HttpMethod::kGet
                                  ? catch_json_errors([&] { return handler(parse_target(request)); })
-                                 : serve_change(request, handler, is_recovery));
+                                 : serve_change(request, path, handler, is_recovery));
     };
     if (method == HttpMethod::kGet) server_->Get(pattern, serve);
     if (method == HttpMethod::kPost) server_->Post(pattern, serve);

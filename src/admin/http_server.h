@@ -6,7 +6,7 @@
 #include "admin/api_request.h"
 #include "admin/audit_log.h"
 #include "admin/http_transport.h"
-#include "controller/admin_token.h"
+#include "admin/roles.h"
 
 namespace httplib {
 class Server;
@@ -21,16 +21,11 @@ enum class HttpMethod { kGet, kPost, kPatch, kDelete };
 // The name of the token in admin.token_file.
 constexpr const char* kBuiltInTokenName = "admin";
 
-struct AdminUser {
-    std::string name;
-    AdminRole role = AdminRole::kReadOnly;
-};
-
 // True for the errors after which a handler must have changed nothing. Their HTTP status is 4xx.
 bool is_refusal(const Status& status);
 
 // Handlers run on the server's own threads. A GET needs a token of any role, unless it is of a public document. Every
-// other request is a change: it needs the administrator role, and is recorded in the audit log before its handler runs.
+// other request is a change: it needs a role that permits it, and is recorded in the audit log before its handler runs.
 class HttpServer {
 public:
     static constexpr size_t kConnectionCount = 8;  // Served at once. Others wait in the listen queue.
@@ -63,7 +58,8 @@ private:
     void add_route(HttpMethod method, const std::string& path, Handler handler, bool is_recovery);
     bool needs_token(const httplib::Request& request) const;
     Result<AdminUser> authenticate(const httplib::Request& request) const;
-    Result<Json> serve_change(const httplib::Request& request, const Handler& handler, bool is_recovery) const;
+    Result<Json> serve_change(const httplib::Request& request, const std::string& path, const Handler& handler,
+                              bool is_recovery) const;
     // Returns `reason`.
     Status record_refusal(const httplib::Request& request, const ApiRequest& arguments, Status reason) const;
     void handle_protocol_error(const httplib::Request& request, httplib::Response& response) const;

@@ -4,6 +4,7 @@
 #include "admin/catalog_change.h"
 #include "common/unix_time.h"
 #include "controller/snapshot_edits.h"
+#include "controller/snapshot_locks.h"
 #include "controller/snapshot_schedules.h"
 #include "controller/volume_edits.h"
 
@@ -55,20 +56,24 @@ Json describe_members(BlockingController& controller, const Catalog& catalog,
                       const std::vector<MemberReference>& members) {
     ExclusiveSizes exclusive = fetch_exclusive_sizes(controller, members);
     const std::set<VolumeId> attachment_ids = list_attachment_ids(controller.get_view().status);
+    const uint64_t time_ms = controller.get_unix_time_ms();
     Json descriptions = Json::array();
     for (const auto& [snapshot, source] : members) {
         const Volume member = catalog.describe_member(*snapshot, *source);
         const bool is_size_known = !exclusive.silent_shards.contains(member.shard);
-        descriptions.push_back({{"name", member.name},
-                                {"volume", source->name},
-                                {"snapshot", snapshot->name},
-                                {"id", snapshot->generation},
-                                {"creation_time", format_unix_time(snapshot->creation_time_ms)},
-                                {"size_bytes", member.size_bytes},
-                                {"exclusive_bytes", is_size_known ? Json(exclusive.sizes[member.get_view()]) : Json()},
-                                {"is_scheduled", snapshot->is_scheduled},
-                                {"namespace_id", member.id != source->id ? Json(member.id) : Json()},
-                                {"is_attached", attachment_ids.contains(member.get_attachment_id())}});
+        descriptions.push_back(
+            {{"name", member.name},
+             {"volume", source->name},
+             {"snapshot", snapshot->name},
+             {"id", snapshot->generation},
+             {"creation_time", format_unix_time(snapshot->creation_time_ms)},
+             {"size_bytes", member.size_bytes},
+             {"exclusive_bytes", is_size_known ? Json(exclusive.sizes[member.get_view()]) : Json()},
+             {"lock_end_time",
+              snapshot->lock_end_time_ms > time_ms ? Json(format_unix_time(snapshot->lock_end_time_ms)) : Json()},
+             {"is_scheduled", snapshot->is_scheduled},
+             {"namespace_id", member.id != source->id ? Json(member.id) : Json()},
+             {"is_attached", attachment_ids.contains(member.get_attachment_id())}});
     }
     return descriptions;
 }
@@ -84,6 +89,7 @@ Json describe_schedule(const Catalog& catalog, const std::string& name, uint64_t
             {"has_all_volumes", !schedule.volumes && schedule.volume_group.empty()},
             {"interval_seconds", schedule.interval_seconds},
             {"keep_count", schedule.keep_count},
+            {"lock_seconds", schedule.lock_seconds},
             {"next_time", format_unix_time(get_next_request_time_ms(schedule, time_ms))},
             {"is_at_limit", schedule.is_at_limit}};
 }
@@ -122,17 +128,21 @@ Result<Json> list_snapshots(BlockingController& controller, const ApiRequest& re
 }
 
 Result<Json> create_snapshot(BlockingController& controller, const ApiRequest& request) {
-    RETURN_IF_ERROR(check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes"}));
+    RETURN_IF_ERROR(check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes", "lock_seconds"}));
     const std::string name = request.body.at("name");
     const Result<VolumeSelection> selection = read_volume_selection(request.body);
     RETURN_IF_ERROR(selection.status());
+    const Result<uint64_t> lock_seconds = read_seconds_field(request.body, "lock_seconds", kMaxLockSeconds);
+    RETURN_IF_ERROR(lock_seconds.status());
     const auto first_volume = std::make_shared<VolumeId>();
     const auto update = [=, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
         const Result<std::vector<VolumeId>> ids = resolve_selection(updated, *selection);
         RETURN_IF_ERROR(ids.status());
         RETURN_IF_ERROR(request_snapshot(updated, name, *ids, time_ms));
         *first_volume = ids->front();
-        return Status();
+        if (*lock_seconds == 0) return Status();
+        return lock_snapshot(updated, updated.snapshots.get_entries().back().generation,
+                             time_ms + 1000 * *lock_seconds);
     };
     Result<CatalogSnapshot> catalog =
         change_catalog(controller, request, update, make_snapshot_scope(name, selection->names));
@@ -167,11 +177,30 @@ Result<Json> delete_named_snapshot(BlockingController& controller, const ApiRequ
     if (!members.ok()) RETURN_IF_ERROR(controller.enforce_catalog(list_deleted_member_shards(**catalog, request.name)));
     RETURN_IF_ERROR(members.status());
     if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller, *members));
-    const auto update = [name = request.name](Catalog& updated) { return delete_snapshot(updated, name); };
+    const auto update = [name = request.name, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
+        const Result<std::vector<Volume>> current_members = get_snapshot_members(updated, name);
+        RETURN_IF_ERROR(current_members.status());
+        RETURN_IF_ERROR(check_is_unlocked(updated, current_members->front(), time_ms));
+        return delete_snapshot(updated, name);
+    };
     catalog = change_catalog(controller, request, update, make_snapshot_scope(request.name));
     RETURN_IF_ERROR(catalog.status());
     return make_empty_reply(
         confirm_revocations(controller, *catalog, list_deleted_member_shards(**catalog, request.name)));
+}
+
+Result<Json> lock_named_snapshot(BlockingController& controller, const ApiRequest& request) {
+    RETURN_IF_ERROR(check_field_names(request.body, {"lock_seconds"}));
+    const Result<uint64_t> lock_seconds = read_seconds_field(request.body, "lock_seconds", kMaxLockSeconds);
+    RETURN_IF_ERROR(lock_seconds.status());
+    if (*lock_seconds == 0) return make_error(StatusCode::kInvalidArgument, "give lock_seconds");
+    const uint64_t end_time_ms = controller.get_unix_time_ms() + 1000 * *lock_seconds;
+    const auto update = [name = request.name, end_time_ms](Catalog& catalog) {
+        const Result<std::vector<Volume>> members = get_snapshot_members(catalog, name);
+        return members.ok() ? lock_snapshot(catalog, members->front().generation, end_time_ms) : members.status();
+    };
+    RETURN_IF_ERROR(change_catalog(controller, request, update, make_snapshot_scope(request.name)).status());
+    return Json{{"lock_end_time", format_unix_time(end_time_ms)}};
 }
 
 Result<Json> list_schedules(BlockingController& controller, const ApiRequest& /*request*/) {
@@ -185,7 +214,7 @@ Result<Json> list_schedules(BlockingController& controller, const ApiRequest& /*
 
 Result<Json> add_schedule(BlockingController& controller, const ApiRequest& request) {
     RETURN_IF_ERROR(check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes", "interval_seconds",
-                                                     "keep_count", "may_replace"}));
+                                                     "keep_count", "lock_seconds", "may_replace"}));
     const std::string name = request.body.at("name");
     const Result<VolumeSelection> selection = read_volume_selection(request.body);
     RETURN_IF_ERROR(selection.status());
@@ -195,6 +224,8 @@ Result<Json> add_schedule(BlockingController& controller, const ApiRequest& requ
     RETURN_IF_ERROR(read_unsigned_field(request.body, "keep_count", keep_count));
     if (!interval_seconds || !keep_count)
         return make_error(StatusCode::kInvalidArgument, "give interval_seconds and keep_count");
+    const Result<uint64_t> lock_seconds = read_seconds_field(request.body, "lock_seconds", kMaxLockSeconds);
+    RETURN_IF_ERROR(lock_seconds.status());
     const bool may_replace = request.body.value("may_replace", false);
     const auto description = std::make_shared<Json>();
     const auto update = [=, time_ms = controller.get_unix_time_ms()](Catalog& catalog) {
@@ -203,7 +234,8 @@ Result<Json> add_schedule(BlockingController& controller, const ApiRequest& requ
         const SnapshotSchedule schedule{.volumes = selection->names.empty() ? std::nullopt : std::optional(*ids),
                                         .interval_seconds = *interval_seconds,
                                         .keep_count = *keep_count,
-                                        .volume_group = selection->volume_group};
+                                        .volume_group = selection->volume_group,
+                                        .lock_seconds = *lock_seconds};
         RETURN_IF_ERROR(set_schedule(catalog, name, schedule, may_replace));
         *description = describe_schedule(catalog, name, time_ms);
         return Status();
@@ -226,6 +258,7 @@ void add_snapshot_routes(HttpServer& server, BlockingController& controller) {
     add_route(HttpMethod::kGet, "/v1/snapshots", list_snapshots);
     add_route(HttpMethod::kPost, "/v1/snapshots", create_snapshot);
     add_route(HttpMethod::kDelete, "/v1/snapshots/{name}", delete_named_snapshot);
+    add_route(HttpMethod::kPost, "/v1/snapshots/{name}/lock", lock_named_snapshot);
     add_route(HttpMethod::kGet, "/v1/schedules", list_schedules);
     add_route(HttpMethod::kPost, "/v1/schedules", add_schedule);
     add_route(HttpMethod::kDelete, "/v1/schedules/{name}", delete_schedule);

@@ -190,6 +190,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"view", get_latest_view(status).get_counter()},
         {"can_force_takeover", report.can_force_takeover},
         {"problems", describe_problems(report)},
+        {"stalled_volumes", report.stalled_volumes},
         {"tolerable_failures",
          {{"controllers", report.tolerable_controller_failures}, {"drives", report.tolerable_drive_failures}}},
         {"capacity", describe_capacity(config, status, catalog)},

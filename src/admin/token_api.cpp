@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kMaxTokenCount = 256;
 constexpr std::string_view kTokenPrefix = "vdarray_";
-constexpr std::array<std::string_view, 2> kRoleNames = {"read-only", "administrator"};  // By AdminRole.
+constexpr uint64_t kMaxLifetimeSeconds = 3660 * 24h / 1s;
 
 TokenDigest compute_digest(const std::string& token) {
     TokenDigest digest{};
@@ -33,12 +33,13 @@ std::string generate_token() {
 
 Json describe_token(const std::string& name, const AdminToken& token) {
     return {{"name", name},
-            {"role", kRoleNames.at(static_cast<size_t>(token.role))},
+            {"role", get_name(token.role)},
             {"creation_time", token.creator.empty() ? Json() : Json(format_unix_time(token.creation_time_ms))},
+            {"expiry_time", token.expiry_time_ms == 0 ? Json() : Json(format_unix_time(token.expiry_time_ms))},
             {"creator", token.creator.empty() ? Json() : Json(token.creator)}};
 }
 
-Status add_token(Catalog& catalog, const std::string& name, const AdminToken& token) {
+Status add_token(Catalog& catalog, const std::string& name, AdminToken token) {
     if (name == kBuiltInTokenName || catalog.tokens.contains(name)) {
         return make_error(StatusCode::kAlreadyExists, "token {} exists; use another name", name);
     }
@@ -46,27 +47,32 @@ Status add_token(Catalog& catalog, const std::string& name, const AdminToken& to
         return make_error(StatusCode::kResourceExhausted,
                           "the array has {} named tokens, which is the limit; revoke one", kMaxTokenCount);
     }
-    catalog.tokens[name] = token;
+    // A token must not outlast its expiry by creating another one.
+    if (const auto creator = catalog.tokens.find(token.creator); creator != catalog.tokens.end()) {
+        const uint64_t limit_ms = creator->second.expiry_time_ms;
+        if (limit_ms != 0 && (token.expiry_time_ms == 0 || token.expiry_time_ms > limit_ms))
+            token.expiry_time_ms = limit_ms;
+    }
+    catalog.tokens[name] = std::move(token);
     return check_provisioned_size(catalog);
 }
 
 Result<Json> create_token(BlockingController& controller, const ApiRequest& request) {
-    RETURN_IF_ERROR(check_field_names(request.body, {"name", "role"}));
+    RETURN_IF_ERROR(check_field_names(request.body, {"name", "role", "lifetime_seconds"}));
     const std::string name = request.body.at("name");
     RETURN_IF_ERROR(validate_name(name, "token name"));
-    const std::string role_name = request.body.value("role", std::string(kRoleNames.front()));
-    const auto* role = std::ranges::find(kRoleNames, role_name);
-    if (role == kRoleNames.end()) {
-        return make_error(StatusCode::kInvalidArgument, "unknown role {:?}; use {}", role_name,
-                          fmt::join(kRoleNames, " or "));
-    }
+    const Result<AdminRole> role = parse_role(request.body.value("role", "read-only"));
+    RETURN_IF_ERROR(role.status());
+    const Result<uint64_t> lifetime_seconds = read_seconds_field(request.body, "lifetime_seconds", kMaxLifetimeSeconds);
+    RETURN_IF_ERROR(lifetime_seconds.status());
     const std::string secret = generate_token();
-    const uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-    const AdminToken token{static_cast<AdminRole>(role - kRoleNames.begin()), compute_digest(secret), time_ms,
-                           request.user};
+    const uint64_t time_ms = controller.get_unix_time_ms();
+    const AdminToken token{*role, compute_digest(secret), time_ms, request.user,
+                           *lifetime_seconds == 0 ? 0 : time_ms + 1000 * *lifetime_seconds};
     const auto update = [=](Catalog& catalog) { return add_token(catalog, name, token); };
-    RETURN_IF_ERROR(change_catalog(controller, request, update, make_resource_scope({name})).status());
-    Json result = describe_token(name, token);
+    const Result<CatalogSnapshot> catalog = change_catalog(controller, request, update, make_resource_scope({name}));
+    RETURN_IF_ERROR(catalog.status());
+    Json result = describe_token(name, (*catalog)->tokens.at(name));
     result["token"] = secret;
     return result;
 }
@@ -105,7 +111,11 @@ Result<std::optional<AdminUser>> find_token_user(BlockingController& controller,
     }
     const TokenDigest digest = compute_digest(token);
     for (const auto& [name, stored] : catalog->tokens) {
-        if (stored.digest == digest) return AdminUser{name, stored.role};
+        if (stored.digest != digest) continue;
+        if (stored.expiry_time_ms == 0 || controller.get_unix_time_ms() < stored.expiry_time_ms)
+            return AdminUser{name, stored.role};
+        return make_error(StatusCode::kUnauthenticated, "token {} expired at {}; revoke it, and create a new one", name,
+                          format_unix_time(stored.expiry_time_ms));
     }
     return std::nullopt;
 }

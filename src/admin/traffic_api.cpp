@@ -78,13 +78,16 @@ Result<Json> show_volume(BlockingController& controller, const ApiRequest& reque
 }
 
 Result<Json> get_history(BlockingController& controller, const ApiRequest& request) {
-    RETURN_IF_ERROR(request.check_parameter_names({"seconds"}));
+    RETURN_IF_ERROR(request.check_parameter_names({"seconds", "end_time_ms"}));
     std::optional<uint64_t> seconds;
     RETURN_IF_ERROR(request.read_positive_parameter("seconds", kMaxHistorySeconds, seconds));
     const uint64_t range_ms = 1000 * seconds.value_or(kMaxHistorySeconds);
     const uint64_t interval_ms =
         round_up(divide_rounding_up(range_ms, kMaxHistoryPointCount), TrafficHistory::kIntervalMs);
-    const uint64_t end_time_ms = controller.get_unix_time_ms();
+    std::optional<uint64_t> requested_time_ms;
+    RETURN_IF_ERROR(request.read_positive_parameter("end_time_ms", UINT64_MAX, requested_time_ms));
+    const uint64_t end_time_ms =
+        std::max(range_ms, std::min(requested_time_ms.value_or(UINT64_MAX), controller.get_unix_time_ms()));
     const uint64_t start_time_ms = (end_time_ms - range_ms) / interval_ms * interval_ms;
     const std::vector<HistoryPoint> recorded_points = controller.call([&](ControllerNode& node) {
         return make_ready_future(node.get_traffic().get_history().list_points(start_time_ms, end_time_ms + 1));

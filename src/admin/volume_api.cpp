@@ -7,6 +7,7 @@
 #include "admin/status_report.h"
 #include "common/unix_time.h"
 #include "controller/snapshot_edits.h"
+#include "controller/snapshot_locks.h"
 #include "controller/volume_deletion.h"
 #include "controller/volume_edits.h"
 
@@ -170,6 +171,7 @@ public:
             RETURN_IF_ERROR(check_are_detached(controller_, list_volume_and_snapshots(**catalog, **volume)));
         const auto update = [id = (*volume)->id, should_purge,
                              time_ms = controller_.get_unix_time_ms()](Catalog& updated) {
+            RETURN_IF_ERROR(check_is_unlocked(updated, {.id = id}, time_ms));
             should_purge ? purge_volume(updated, id) : vdarray::delete_volume(updated, id, time_ms);
             return Status();
         };

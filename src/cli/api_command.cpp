@@ -39,6 +39,15 @@ std::shared_ptr<std::string> add_volume_group_option(CLI::App& command, const st
     return volume_group;
 }
 
+std::function<void(Json&)> add_seconds_option(CLI::App& command, const std::string& name, const char* field,
+                                              const std::string& description) {
+    const auto duration_ns = add_value<std::optional<int64_t>>(command, name, "DURATION", description);
+    command.get_option(name)->transform(make_duration_parser());
+    return [=](Json& body) {
+        if (*duration_ns) body[field] = std::chrono::ceil<std::chrono::seconds>(Duration(**duration_ns)).count();
+    };
+}
+
 Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,
                            const std::string& name, const std::string& suffix, const Json& body) {
     if (kind == "volume" && name.find('@') != std::string::npos) {

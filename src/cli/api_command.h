@@ -16,6 +16,10 @@ void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminCl
 // Adds --group. The value is empty only if the option is absent.
 std::shared_ptr<std::string> add_volume_group_option(CLI::App& command, const std::string& description);
 
+// Adds an option with a duration. If it is given, the result sets `field` of a request body to it, in whole seconds.
+std::function<void(Json&)> add_seconds_option(CLI::App& command, const std::string& name, const char* field,
+                                              const std::string& description);
+
 // Calls /v1/KINDs/NAME followed by `suffix`. A valid `name` needs no percent-encoding.
 Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,
                            const std::string& name, const std::string& suffix = "", const Json& body = nullptr);

@@ -37,13 +37,13 @@ std::string format_drive_activity(const Json& drive) {
 }
 
 void print_snapshots(const Json& snapshots) {
-    Table table = {{"SNAPSHOT", "CREATED", "SIZE", "EXCLUSIVE", "GRANTED", "ATTACHED"}};
+    Table table = {{"SNAPSHOT", "CREATED", "SIZE", "EXCLUSIVE", "GRANTED", "ATTACHED", "LOCKED UNTIL"}};
     for (const Json& snapshot : snapshots) {
         const Json& exclusive_bytes = snapshot.at("exclusive_bytes");
         table.push_back({snapshot.at("name"), snapshot.at("creation_time"), format_size(snapshot.at("size_bytes")),
                          exclusive_bytes.is_null() ? "-" : format_size_cell(exclusive_bytes),
                          snapshot.at("namespace_id").is_null() ? "no" : "yes",
-                         snapshot.at("is_attached") == true ? "yes" : "no"});
+                         snapshot.at("is_attached") == true ? "yes" : "no", format_cell(snapshot.at("lock_end_time"))});
     }
     print_table(table);
 }

@@ -1,7 +1,7 @@
 #include "cli/restore_command.h"
-#include <fmt/format.h>
 
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include "cli/hold_history.h"
 #include "cli/output.h"
@@ -42,6 +42,13 @@ void print_volumes(const RestorePoint& point) {
     }
 }
 
+std::vector<std::string> list_token_names(const Catalog& catalog) {
+    std::vector<std::string> names;
+    names.reserve(catalog.tokens.size());
+    for (const auto& [name, token] : catalog.tokens) names.push_back(name);
+    return names;
+}
+
 Json describe_restored_array(const RestoredArray& array) {
     Json shards = Json::array();
     for (const InspectedShard& shard : array.source.shards) {
@@ -58,6 +65,7 @@ Json describe_restored_array(const RestoredArray& array) {
             {"snapshot_count", array.catalog.snapshots.get_member_count()},
             {"omitted_snapshots", array.source.omitted_views.snapshot_names},
             {"omitted_volumes", array.source.omitted_views.volume_names},
+            {"tokens", list_token_names(array.catalog)},
             {"shards", shards}};
 }
 
@@ -92,6 +100,11 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     RETURN_IF_ERROR(array.status());
     if (const Status status = array->source.check_is_newest(); !status.ok())
         fmt::print(stderr, "warning: {}\n", get_message(status));
+    if (!array->catalog.tokens.empty()) {
+        fmt::print(stderr,
+                   "warning: the new array accepts these tokens, even one whose revocation the bucket lacks: {}\n",
+                   fmt::join(list_token_names(array->catalog), ", "));
+    }
     const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
         return shard.root.checkpoint.catalog_version > array->source.catalog.version;
     };

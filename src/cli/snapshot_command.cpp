@@ -7,6 +7,8 @@
 namespace vdarray {
 namespace {
 
+constexpr const char* kLockDescription = "For this long, such as 7d, nobody can delete the snapshot or its volumes";
+
 std::string format_scheduled_volumes(const Json& schedule) {
     if (schedule.at("has_all_volumes") == true) return "(all)";
     const std::string volume_group = schedule.at("group");
@@ -31,9 +33,12 @@ std::function<Json()> add_name_and_volumes(CLI::App& command, const std::string&
     command.get_option("volumes")->required(false);
     const auto has_all_volumes = add_flag(command, "--all", "Every volume that exists when the snapshot is taken");
     const auto volume_group = add_volume_group_option(command, "Every volume that this volume group then has");
+    const auto set_lock = add_seconds_option(command, "--lock", "lock_seconds", kLockDescription);
     return [=] {
-        return Json{
+        Json body = {
             {"name", *name}, {"volumes", *volumes}, {"group", *volume_group}, {"has_all_volumes", *has_all_volumes}};
+        set_lock(body);
+        return body;
     };
 }
 
@@ -127,6 +132,23 @@ void add_delete_command(CLI::App& parent) {
         });
 }
 
+void add_lock_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("lock", "Protect a snapshot from deletion. This cannot be undone");
+    const auto name =
+        add_value<std::string>(command, "name", "NAME", "NAME or VOLUME@NAME. All its volumes are locked");
+    const auto set_lock = add_seconds_option(command, "--for", "lock_seconds", kLockDescription);
+    command.get_option("--for")->required();
+    const auto request = [=](const AdminClient& client) -> Result<Json> {
+        RETURN_IF_ERROR(expand_snapshot_names({*name}).status());
+        Json body;
+        set_lock(body);
+        return client.call("POST", "/v1/snapshots/" + *name + "/lock", body);
+    };
+    set_api_request(command, request, [name](const Json& result) {
+        fmt::print("Snapshot {} is locked until {}.\n", *name, format_cell(result.at("lock_end_time")));
+    });
+}
+
 void add_schedule_command(CLI::App& parent) {
     CLI::App& command = *parent.add_subcommand("schedule", "Add or replace a schedule of snapshots");
     command.footer("The first snapshot is taken at once. `vdarray snapshot schedules` lists the schedules.");
@@ -165,13 +187,14 @@ void add_unschedule_command(CLI::App& parent) {
 }  // namespace
 
 void add_snapshot_command(CLI::App& app) {
-    CLI::App& parent = *app.add_subcommand("snapshot", "Take, list, delete and schedule snapshots");
+    CLI::App& parent = *app.add_subcommand("snapshot", "Take, list, delete, lock and schedule snapshots");
     parent.footer(
         "`vdarray volume clone` and `vdarray volume rollback` use them, and `vdarray host grant` exports them.");
     parent.require_subcommand(1);
     add_create_command(parent);
     add_list_command(parent);
     add_delete_command(parent);
+    add_lock_command(parent);
     add_schedule_command(parent);
     set_api_request(
         *parent.add_subcommand("schedules", "List the schedules"),

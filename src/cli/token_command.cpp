@@ -5,11 +5,12 @@ namespace vdarray {
 namespace {
 
 void print_tokens(const Json& tokens) {
-    Table table = {{"NAME", "ROLE", "CREATED", "CREATED BY"}};
+    Table table = {{"NAME", "ROLE", "CREATED", "CREATED BY", "EXPIRES"}};
     for (const Json& token : tokens) {
         const bool is_built_in = token.at("creator").is_null();
         table.push_back({token.at("name"), token.at("role"), format_cell(token.at("creation_time")),
-                         is_built_in ? "(admin.token_file)" : token.at("creator")});
+                         is_built_in ? "(admin.token_file)" : token.at("creator"),
+                         format_cell(token.at("expiry_time"))});
     }
     print_table(table);
 }
@@ -24,12 +25,14 @@ void print_new_token(const Json& token) {
 void add_create_command(CLI::App& parent) {
     CLI::App& command = *parent.add_subcommand("create", "Create a token, and print it once");
     const auto name = add_value<std::string>(command, "name", "NAME", "The user that the audit log names");
-    const auto role =
-        add_value<std::string>(command, "--role", "ROLE", "Either read-only or administrator [read-only]");
+    const auto role = add_value<std::string>(command, "--role", "ROLE",
+                                             "One of read-only, snapshots, fencing and administrator [read-only]");
     *role = "read-only";
+    const auto set_lifetime = add_seconds_option(command, "--expires-in", "lifetime_seconds", "Such as 90d [never]");
     const auto request = [=](const AdminClient& client) {
-        return client.call("POST", "/v1/tokens",
-                           {{"name", *name}, {"role", *role == "admin" ? "administrator" : *role}});
+        Json body = {{"name", *name}, {"role", *role == "admin" ? "administrator" : *role}};
+        set_lifetime(body);
+        return client.call("POST", "/v1/tokens", body);
     };
     set_api_request(command, request, print_new_token);
 }

@@ -87,9 +87,11 @@ struct SnapshotSchedule {
     uint64_t keep_count = 0;
     uint64_t last_request_time_ms = 0;  // Unix time. 0 before the first snapshot.
     bool is_at_limit = false;           // Its next snapshot would exceed a limit of the array.
-    std::string volume_group;  // If not empty, absent `volumes` stands for the members of this volume group only.
+    std::string volume_group;   // If not empty, absent `volumes` stands for the members of this volume group only.
+    uint64_t lock_seconds = 0;  // For each of its snapshots.
 
-    VDARRAY_TAGGED_FIELDS(volumes, interval_seconds, keep_count, last_request_time_ms, is_at_limit, volume_group)
+    VDARRAY_TAGGED_FIELDS(volumes, interval_seconds, keep_count, last_request_time_ms, is_at_limit, volume_group,
+                          lock_seconds)
 };
 
 struct DeletedVolume {

@@ -13,7 +13,17 @@ namespace vdarray {
 constexpr size_t kMaxEventLogSize = 160 * kKiB;
 
 // The first two record requests to the admin API.
-enum class EventKind : uint8_t { kChange, kRefusal, kFailure, kRecovery, kTakeover, kStall, kRefill };
+enum class EventKind : uint8_t {
+    kChange,
+    kRefusal,
+    kFailure,
+    kRecovery,
+    kTakeover,
+    kStall,
+    kRefill,
+    kAttachment,
+    kExpiry
+};
 
 struct ArrayEvent {
     uint64_t id = 0;            // Random. A later version of the event has the same one.

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "common/codec.h"
+#include "format/versions.h"
 
 namespace vdarray {
 
@@ -22,6 +23,16 @@ struct NbdPath {
     std::string address;
 
     VDARRAY_FIELDS(volume, address)
+};
+
+// A client has opened an NBD export, or the first I/O queue of an NVMe association.
+struct NewAttachment {
+    std::string address;
+    std::string nqn;      // Empty for NBD.
+    VolumeId volume = 0;  // For NBD, as is the next member.
+    VolumeView dataset;
+
+    auto operator<=>(const NewAttachment&) const = default;
 };
 
 using HostPathList = std::shared_ptr<const std::vector<HostPath>>;

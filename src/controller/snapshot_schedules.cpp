@@ -50,7 +50,7 @@ Status check_scheduled_snapshot_count(const Catalog& catalog) {
     }
     uint64_t total_count = 0;
     for (const auto& [name, schedule] : catalog.schedules) {
-        total_count += (schedule.keep_count + 1) *
+        total_count += (std::max(schedule.keep_count, schedule.lock_seconds / schedule.interval_seconds) + 1) *
                        (schedule.volumes ? schedule.volumes->size() : volume_counts[schedule.volume_group]);
     }
     if (total_count <= kMaxVolumeSnapshotCount) return {};
@@ -68,7 +68,8 @@ Status set_schedule(Catalog& catalog, const std::string& name, SnapshotSchedule 
         const bool has_same_volumes =
             stored.volumes == schedule.volumes && stored.volume_group == schedule.volume_group;
         const bool is_unchanged = has_same_volumes && stored.interval_seconds == schedule.interval_seconds &&
-                                  stored.keep_count == schedule.keep_count;
+                                  stored.keep_count == schedule.keep_count &&
+                                  stored.lock_seconds == schedule.lock_seconds;
         if (!is_unchanged && !may_replace) {
             return make_error(StatusCode::kAlreadyExists,
                               "schedule {} exists with other settings; choose another name, or add --replace", name);
@@ -125,11 +126,13 @@ void request_scheduled_snapshots(Catalog& catalog, uint64_t time_ms, bool is_cat
         member_count += volumes.size();
         snapshots.push_back(make_pending_snapshot(catalog, name + suffix, volumes, time_ms));
         snapshots.back().is_scheduled = true;
+        if (schedule.lock_seconds > 0) snapshots.back().lock_end_time_ms = time_ms + 1000 * schedule.lock_seconds;
     }
     add_snapshots(catalog, std::move(snapshots));
 }
 
-std::set<VolumeView> find_expired_snapshots(const Catalog& catalog, const std::set<VolumeId>& attachment_ids) {
+std::set<VolumeView> find_expired_snapshots(const Catalog& catalog, const std::set<VolumeId>& attachment_ids,
+                                            uint64_t time_ms) {
     std::set<VolumeId> used_ids = attachment_ids;
     for (const auto& [id, snapshot] : catalog.granted_snapshots) {
         if (!snapshot.is_deleting) used_ids.insert(snapshot.get_attachment_id());
@@ -137,7 +140,7 @@ std::set<VolumeView> find_expired_snapshots(const Catalog& catalog, const std::s
     absl::flat_hash_map<std::pair<const SnapshotSchedule*, VolumeId>, uint64_t> snapshot_counts;
     std::set<VolumeView> views;
     for (const Snapshot& snapshot : std::views::reverse(catalog.snapshots.get_entries())) {
-        if (!snapshot.is_scheduled || !snapshot.is_active()) continue;
+        if (!snapshot.is_scheduled || !snapshot.is_active() || snapshot.lock_end_time_ms > time_ms) continue;
         const auto entry = catalog.schedules.find(std::string(get_schedule_name(snapshot)));
         if (entry == catalog.schedules.end()) continue;
         const SnapshotSchedule& schedule = entry->second;

@@ -22,7 +22,9 @@ uint64_t get_next_request_time_ms(const SnapshotSchedule& schedule, uint64_t tim
 // Adds a pending snapshot for each schedule that is due and has none, or else sets its `is_at_limit`.
 void request_scheduled_snapshots(Catalog& catalog, uint64_t time_ms, bool is_catalog_full = false);
 // Returns the active snapshots beyond keep_count of each volume that is still in their schedule. Omits a snapshot with
-// a granted member, or one in `attachment_ids`, so that a running backup can finish.
-std::set<VolumeView> find_expired_snapshots(const Catalog& catalog, const std::set<VolumeId>& attachment_ids);
+// a granted member, or one in `attachment_ids`, so that a running backup can finish. Omits those that are locked at
+// `time_ms`.
+std::set<VolumeView> find_expired_snapshots(const Catalog& catalog, const std::set<VolumeId>& attachment_ids,
+                                            uint64_t time_ms);
 
 }  // namespace vdarray

@@ -22,6 +22,7 @@ Bytes encode_columns(const std::vector<Snapshot>& snapshots) {
     encoder(static_cast<uint32_t>(snapshots.size()));
     encode_differences(&Snapshot::generation);
     encode_differences(&Snapshot::creation_time_ms);
+    encode_differences(&Snapshot::lock_end_time_ms);
     for (const Snapshot& snapshot : snapshots) encoder(snapshot.state, snapshot.is_scheduled, snapshot.name);
     for (const Snapshot& snapshot : snapshots) encoder(snapshot.members);
     return bytes;
@@ -42,6 +43,7 @@ std::optional<std::vector<Snapshot>> decode_columns(ByteSpan bytes) {
     };
     decode_differences(&Snapshot::generation);
     decode_differences(&Snapshot::creation_time_ms);
+    decode_differences(&Snapshot::lock_end_time_ms);
     for (Snapshot& snapshot : snapshots) decoder(snapshot.state, snapshot.is_scheduled, snapshot.name);
     for (Snapshot& snapshot : snapshots) decoder(snapshot.members);
     if (!decoder.is_complete()) return std::nullopt;

@@ -34,6 +34,7 @@ struct Snapshot {
     SnapshotState state = SnapshotState::kPending;
     bool is_scheduled = false;
     std::vector<SnapshotMember> members;  // Ascending by volume, and not empty.
+    uint64_t lock_end_time_ms = 0;        // Unix time. Until then, neither it nor its volumes can be deleted.
 
     bool is_pending() const { return state == SnapshotState::kPending || state == SnapshotState::kPendingUndo; }
     bool is_active() const { return state == SnapshotState::kActive; }

@@ -407,6 +407,14 @@ Task<Status> omit_unrestorable_views(Runtime bucket, HoldId hold_id, RestorePoin
     co_return Status();
 }
 
+void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog) {
+    if (newest_catalog.version <= catalog.version) return;
+    std::erase_if(catalog.tokens, [&](const auto& entry) {
+        const auto newest = newest_catalog.tokens.find(entry.first);
+        return newest == newest_catalog.tokens.end() || newest->second.digest != entry.second.digest;
+    });
+}
+
 // The newest catalog has every data key of a hold, so the current key restores a hold from before a rotation.
 void adapt_held_encryption(EncryptionState& held, HoldId hold_id, const ArraySummary& array, const KeyList& keys) {
     const PlaintextStage stage =
@@ -493,6 +501,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     }
     Result<Catalog> catalog = decode_catalog(catalog_root->checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
+    if (array.catalog.ok()) remove_revoked_tokens(*catalog, *array.catalog);
     if (hold_id != kNoHold) revive_kept_volumes(*catalog, hold_id);
     if (catalog->topology.drives.empty()) {
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_drive_group_count()));

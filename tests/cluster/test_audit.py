@@ -8,6 +8,7 @@ import yaml
 
 from admin_requests import fetch_json, send_request
 from harness import CONTROLLERS, MIB, OBJECT_STORE, wait_until
+from nvme_host import HOST_NQN, create_association
 
 
 def create_token(cluster, name, *options):
@@ -78,7 +79,7 @@ def test_log_has_no_secret_and_no_forged_line(shared_cluster):
     assert send_request(shared_cluster, "POST", "/v1/hosts", f'{{"secret": "{token}'.encode(), token=token)[0] == 400
     assert send_request(shared_cluster, "DELETE", "/v1/absent%0Aforged%1B", token=token)[0] == 404
     text = shared_cluster.run_cli("events").stdout + shared_cluster.run_cli("token", "list").stdout
-    assert "DELETE /v1/absent\\x0aforged\\x1b" in text and re.search(r"careless +administrator +\S+Z +admin\n", text)
+    assert "DELETE /v1/absent\\x0aforged\\x1b" in text and re.search(r"careless +administrator +\S+Z +admin +-\n", text)
     assert token not in text + shared_cluster.read_log("controller-0") + shared_cluster.read_log("controller-1")
 
 
@@ -100,6 +101,24 @@ def test_flood_of_refusals_is_counted_in_few_events(cluster):
     assert len(requests) < 70 and "before" in requests[1][2]
     assert requests[-1][:3] == ("script", "127.0.0.1", "DELETE /v1/volumes/before")
     assert cluster.read_log("controller-0").count("admin API") < 70
+
+
+def test_attachments_and_scheduled_deletions_are_recorded(shared_cluster):
+    def read_events(kind):
+        return shared_cluster.run_cli("events", "--kind", kind).stdout
+
+    shared_cluster.create_volumes("cards")
+    shared_cluster.run_cli("snapshot", "create", "monday", "cards")
+    for _ in range(3):
+        shared_cluster.read_volume("cards@monday", 4096)
+    with create_association(shared_cluster, "controller-0"):
+        pass
+    text = f"{HOST_NQN} at 127.0.0.1 has connected over NVMe/TCP"
+    wait_until(lambda: text in read_events("attachment"), "the association is recorded")
+    assert read_events("attachment").count("127.0.0.1 has opened over NBD: cards@monday") == 1
+    shared_cluster.run_cli("snapshot", "schedule", "frequent", "cards", "--every", "1s", "--keep", "1")
+    wait_until(lambda: "deleted these snapshots: frequent-2" in read_events("expiry"), "an expiry is recorded")
+    shared_cluster.run_cli("snapshot", "unschedule", "frequent")
 
 
 def create_long_named_volumes(cluster, index):

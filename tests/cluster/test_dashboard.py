@@ -98,6 +98,8 @@ def test_stall_and_failures_stay_visible_after_a_controller_is_lost(cluster, bro
         wait_until(lambda: re.search(r"2 requests\n0 throttled, the oldest for ([2-9]|\d\d)[\d.]* s",
                                      get_visible_text(browser, "waiting")), "the waiting requests are shown")
         assert "none completed" in get_visible_text(browser, "writes")
+        wait_until(lambda: re.fullmatch(r"Stalled for ([2-9]|\d\d) s\. Volumes affected: ledger\.",
+                                        get_visible_text(browser, "stall")), "the banner has the stall's duration")
         cluster.resume_nodes(*drives)
         wait_for_text(browser, "events", "the stall has ended after")
     cluster.wait_until_healthy()
@@ -124,6 +126,7 @@ def test_stall_and_failures_stay_visible_after_a_controller_is_lost(cluster, bro
     wait_until(lambda: re.search(r"waiting: [\d.]+\ss", get_chart_titles(browser, "latency-chart")),
                "the restarted controller's chart shows the stall")
     assert "the array is stalled" in get_chart_titles(browser, "rate-chart")
+    assert re.search(r"Stall of \d+\ss\n.*volumes affected: ledger", get_chart_titles(browser, "latency-chart"))
 
     cluster.run_cli("token", "revoke", "on-call")
     wait_for_text(browser, "error", "revoked")
@@ -195,3 +198,36 @@ def test_dashboard_shows_refill_and_standby_and_keeps_names_as_text(shared_clust
     assert re.search(r"does not serve.* Open controller-\d", get_visible_text(browser, "error"))
     assert "1.0 GiB left\n10 min" in get_visible_text(browser, "node-drive-02")
     assert browser.find_elements(By.TAG_NAME, "i") == []
+
+
+def test_stale_warning_is_visible_with_a_selection_and_after_scrolling(shared_cluster, browser):
+    browser.set_window_size(360, 600)
+    open_dashboard(browser, shared_cluster, shared_cluster.get_token())
+    browser.execute_script("""getSelection().selectAllChildren(document.body);
+        scrollTo(0, document.body.scrollHeight);
+        fetch = () => Promise.reject(new TypeError());""")
+    wait_for_text(browser, "error", "does not respond")
+    script = "return [scrollY, document.getElementById('error').getBoundingClientRect().top]"
+    scroll_offset, warning_offset = browser.execute_script(script)
+    assert scroll_offset > 600 and 0 <= warning_offset < 50
+
+
+def test_click_on_an_incident_shows_its_details_and_zooms_in(shared_cluster, browser):
+    events = fetch_json(shared_cluster, "/v1/events")
+    events["events"] = [events["events"][0] | {"kind": "stall", "time": format_time(time.time() - age),
+                                               "description": description}
+                        for age, description in [(1800, "the stall has ended"), (1925, "the array is stalled: cause")]]
+    open_with_replies(browser, shared_cluster, {"v1/events": events})
+    bands = wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#rate-chart .stall-band"), "it is drawn")
+    bands[0].click()
+    wait_for_text(browser, "chart-detail", "Stall of 2 min, the array is stalled: cause")
+    script = "return document.querySelector('#rate-chart .stall-band').getBBox().width"
+    initial_width = browser.execute_script(script)
+    browser.find_element(By.ID, "zoom-in").click()
+    wait_until(lambda: browser.execute_script(script) > 7 * initial_width, "the chart is zoomed")
+    assert re.match(r"\d+% of ", get_visible_text(browser, "capacity"))
+
+    browser.find_element(By.ID, "sign-out").click()
+    browser.refresh()
+    wait_for_text(browser, "login", "Token")
+    assert get_visible_text(browser, "array") == ""

@@ -1,9 +1,10 @@
 // Polls the API, and tells whether the page is current.
-import { getElement, makeElement, renderChildren } from "./elements.js";
+import { forceChildren, getElement, makeElement, renderChildren } from "./elements.js";
 import { renderEvents } from "./event_list.js";
 import { formatDateTime } from "./format.js";
 import { renderCharts } from "./history_charts.js";
 import { renderOverview } from "./overview.js";
+import { describeCurrentStall, listStalls } from "./stalls.js";
 import { renderVolumes } from "./volume_table.js";
 
 const STATUS_INTERVAL_MS = 1000;
@@ -11,7 +12,12 @@ const DETAIL_INTERVAL_MS = 2000;
 const STATUS_TIMEOUT_MS = 3000;
 const DETAIL_TIMEOUT_MS = 15000;
 const ARRAY_EVENT_KINDS = "failure,recovery,takeover,stall,refill";
+const MAX_STALL_SECONDS = 86400; // A stall can have begun before the selected period.
+const ZOOM_FACTOR = 8;
+const MIN_ZOOM_SECONDS = 120;
 
+let lastStall;
+let zoomQuery = null; // For /v1/history, in place of the selected period.
 let lastStatus = null;
 let lastStatusTime = 0;
 let isStatusCurrent = false;
@@ -33,7 +39,12 @@ async function fetchJson(path, timeoutMs = DETAIL_TIMEOUT_MS) {
 
 function showMessage(id, ...parts) {
   getElement(id).hidden = parts.length === 0;
-  renderChildren(id, makeElement("span", "", ...parts));
+  forceChildren(id, makeElement("span", "", ...parts));
+}
+
+function renderStallBanner() {
+  const isStalled = isStatusCurrent && lastStatus.health === "stalled";
+  showMessage("stall", ...(isStalled ? [describeCurrentStall(lastStall, lastStatus.stalled_volumes)] : []));
 }
 
 function makePeerLink() {
@@ -48,16 +59,18 @@ function setStatusCurrent(isCurrent) {
   getElement("health").hidden = !isCurrent;
   getElement("array").classList.toggle("stale", !isCurrent);
   document.title = isCurrent ? `${lastStatus.array_name}: ${lastStatus.health}` : "vdarray";
+  renderStallBanner();
 }
 
 function showLogin() {
   sessionStorage.removeItem("token");
   getElement("login").hidden = false;
-  getElement("array").hidden = true;
+  getElement("token").value = "";
+  getElement("array").hidden = getElement("sign-out").hidden = true;
 }
 
 function renderStatus(status) {
-  getElement("array").hidden = false;
+  getElement("array").hidden = getElement("sign-out").hidden = false;
   renderChildren("array-name", new Text(status.array_name));
   renderChildren("reporter", new Text(`as seen by ${status.reported_by}, vdarray ${status.version}`));
   // A selection must not keep the badge from changing.
@@ -73,7 +86,7 @@ function showStatusError(error) {
   setStatusCurrent(false);
   if (error instanceof TokenError) {
     showLogin();
-    return showMessage("error", "The token is wrong, or has been revoked.");
+    return showMessage("error", "The token is wrong, has expired, or has been revoked.");
   }
   const cause = error instanceof ApiError ? `The request failed: ${error.message}.` : "This controller does not respond.";
   const age = lastStatus ? ` The values are from ${formatDateTime(lastStatusTime)} UTC.` : "";
@@ -87,6 +100,7 @@ async function refreshStatus() {
   } catch (error) {
     return showStatusError(error);
   }
+  if (!sessionStorage.getItem("token")) return; // Signed out meanwhile.
   lastStatusTime = Date.now();
   const wasCurrent = isStatusCurrent;
   setStatusCurrent(true);
@@ -107,18 +121,40 @@ async function refreshDetail(title, fetchAndRender) {
 
 const refreshVolumes = () => refreshDetail("Volumes", async () => renderVolumes(await fetchJson("v1/volume-statistics")));
 
+function setZoom(query) {
+  zoomQuery = query;
+  getElement("zoom-out").hidden = query === null;
+  getElement("zoom-in").hidden = true;
+  getSelection().removeAllRanges();
+  refreshHistory();
+}
+
+function showChartDetail(history, time, description) {
+  const shownSeconds = (Date.parse(history.end_time) - Date.parse(history.start_time)) / 1000;
+  const seconds = Math.max(MIN_ZOOM_SECONDS, Math.round(shownSeconds / ZOOM_FACTOR));
+  const query = `seconds=${seconds}&end_time_ms=${Math.round(time + (1000 * seconds) / 2)}`;
+  getElement("chart-detail").textContent = description.replaceAll("\n", ", ");
+  Object.assign(getElement("zoom-in"), { hidden: false, onclick: () => setZoom(query) });
+}
+
 function refreshHistory() {
-  const getSettings = () => [getElement("period").value, getElement("show-requests").checked];
+  const getSettings = () => [getElement("period").value, getElement("show-requests").checked, zoomQuery];
   const [seconds, shouldShowRequests] = getSettings();
   const eventPath = `v1/events?count=200&seconds=${seconds}`;
   return refreshDetail("History and events", async () => {
-    const [history, arrayEvents, allEvents] = await Promise.all([
+    const [history, zoomedHistory, arrayEvents, stallEvents, allEvents] = await Promise.all([
       fetchJson(`v1/history?seconds=${seconds}`),
+      zoomQuery && fetchJson(`v1/history?${zoomQuery}`),
       fetchJson(`${eventPath}&kind=${ARRAY_EVENT_KINDS}`),
+      fetchJson(`v1/events?count=200&kind=stall&seconds=${Number(seconds) + MAX_STALL_SECONDS}`),
       shouldShowRequests ? fetchJson(eventPath) : null,
     ]);
     if (String(getSettings()) !== String([seconds, shouldShowRequests])) return;
-    renderCharts(history, arrayEvents.events);
+    const stalls = listStalls(stallEvents.events, Date.parse(history.end_time));
+    lastStall = stalls[0];
+    renderStallBanner();
+    const shownHistory = zoomedHistory ?? history;
+    renderCharts(shownHistory, arrayEvents.events, stalls, showChartDetail.bind(null, shownHistory));
     renderEvents(allEvents ?? arrayEvents);
   });
 }
@@ -137,12 +173,13 @@ getElement("login").addEventListener("submit", (event) => {
   getElement("login").hidden = true;
   refreshStatus();
 });
-for (const id of ["period", "show-requests"]) {
-  getElement(id).addEventListener("change", () => {
-    getSelection().removeAllRanges();
-    refreshHistory();
-  });
-}
+getElement("sign-out").addEventListener("click", () => {
+  setStatusCurrent(false);
+  showLogin();
+});
+getElement("period").addEventListener("change", () => setZoom(null));
+getElement("zoom-out").addEventListener("click", () => setZoom(null));
+getElement("show-requests").addEventListener("change", () => setZoom(zoomQuery));
 
 if (!sessionStorage.getItem("token")) showLogin();
 startPolling(refreshStatus, STATUS_INTERVAL_MS);

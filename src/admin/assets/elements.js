@@ -32,6 +32,9 @@ function updateChildren(parent, sources) {
   parent.append(...sources.slice(nodes.length));
 }
 
+// Ignores a selection, for text that must be current.
+export const forceChildren = (id, ...children) => updateChildren(getElement(id), children);
+
 // Reuses the existing nodes, so that focus and clicks survive a refresh. A container in which text is selected, or is
 // being selected, keeps its content and is marked as paused.
 export function renderChildren(id, ...children) {

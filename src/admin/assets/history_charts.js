@@ -1,10 +1,11 @@
 // The charts of /v1/history, with a mark for each failure, takeover, stall and refill.
 import { getElement, makeSvgElement, renderChildren } from "./elements.js";
-import { formatCompact, formatCount, formatDateTime, formatLatency, formatMinute } from "./format.js";
+import { formatCompact, formatCount, formatDateTime, formatLatency, formatMinute, formatSeconds } from "./format.js";
 
 const [LEFT, RIGHT_MARGIN, TOP, BOTTOM] = [52, 14, 16, 160];
 const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720];
 const MIN_TICK_SPACING = 56;
+const TOUCH_RADIUS = 8;
 const MARKED_KINDS = ["failure", "takeover", "stall", "refill"];
 
 function makeLinearScale(values) {
@@ -36,6 +37,7 @@ const CHARTS = [
     id: "latency-chart",
     fields: { waiting: "oldest_waiting_seconds", read: "read_p99_seconds", write: "write_p99_seconds" },
     makeScale: makeLogarithmicScale,
+    showsStallDurations: true,
     formatValue: formatLatency,
   },
 ];
@@ -75,7 +77,7 @@ function makeLine(points, intervalMs, getX, getY) {
   });
 }
 
-function renderChart({ id, fields, makeScale, formatValue }, history, events) {
+function renderChart({ id, fields, makeScale, formatValue, showsStallDurations }, history, events, allStalls) {
   const axis = makeTimeAxis(id, history);
   const intervalMs = 1000 * history.interval_seconds;
   const series = Object.entries(fields).map(([name, field]) => ({
@@ -84,7 +86,14 @@ function renderChart({ id, fields, makeScale, formatValue }, history, events) {
       .map(({ time, traffic }) => ({ time: Date.parse(time), value: traffic[field] }))
       .filter(({ value }) => value !== null),
   }));
-  const scale = makeScale(series.flatMap(({ points }) => points.map(({ value }) => value)));
+  const stalls = allStalls
+    .filter(({ startTime, endTime }) => endTime >= axis.startTime && startTime <= axis.endTime)
+    .map((stall) => ({ ...stall, startTime: Math.max(stall.startTime, axis.startTime) }));
+  const plottedStalls = showsStallDurations ? stalls : [];
+  const scale = makeScale([
+    ...series.flatMap(({ points }) => points.map(({ value }) => value)),
+    ...plottedStalls.map(({ seconds }) => seconds),
+  ]);
   const getY = (value) => BOTTOM - (BOTTOM - TOP) * scale.getFraction(value);
   renderChildren(
     id,
@@ -105,8 +114,15 @@ function renderChart({ id, fields, makeScale, formatValue }, history, events) {
       const title = [formatDateTime(time), ...lines].join("\n");
       return makeBand("interval", axis, Date.parse(time), Date.parse(time) + intervalMs, title);
     }),
+    ...plottedStalls.map(({ startTime, endTime, seconds }) =>
+      makeSvgElement("path", { class: "stall", d: `M${axis.getX(startTime)},${getY(seconds)}H${axis.getX(endTime)}` }),
+    ),
+    ...stalls.map(({ startTime, endTime, seconds, description }) =>
+      makeBand("stall-band", axis, startTime, endTime, `Stall of ${formatSeconds(seconds)}\n${description}`),
+    ),
     ...events
-      .filter(({ kind, time }) => MARKED_KINDS.includes(kind) && Date.parse(time) >= axis.startTime)
+      .filter(({ kind }) => MARKED_KINDS.includes(kind))
+      .filter(({ time }) => Date.parse(time) >= axis.startTime && Date.parse(time) <= axis.endTime)
       .map(({ kind, time, description }) =>
         makeSvgElement(
           "circle",
@@ -117,6 +133,24 @@ function renderChart({ id, fields, makeScale, formatValue }, history, events) {
   );
 }
 
-export function renderCharts(history, events) {
-  for (const chart of CHARTS) renderChart(chart, history, events);
+// A touch screen shows no tooltips. A finger is imprecise, so a mark or a stall near it precedes an interval.
+function findTitleNear(chart, clientX) {
+  const getDistance = (element) => {
+    const { left, right } = element.getBoundingClientRect();
+    return Math.max(0, left - clientX, clientX - right) + (element.matches(".interval, .gap") ? TOUCH_RADIUS : 0);
+  };
+  const elements = [...chart.querySelectorAll("rect, circle")];
+  return elements.sort((first, second) => getDistance(first) - getDistance(second))[0]?.textContent ?? "";
+}
+
+// A click on a chart calls `onSelect` with the time at that position and its description.
+export function renderCharts(history, events, stalls, onSelect) {
+  for (const chart of CHARTS) {
+    renderChart(chart, history, events, stalls);
+    getElement(chart.id).onclick = ({ currentTarget, clientX }) => {
+      const { right, startTime, endTime } = makeTimeAxis(chart.id, history);
+      const fraction = (clientX - currentTarget.getBoundingClientRect().left - LEFT) / (right - LEFT);
+      onSelect(startTime + fraction * (endTime - startTime), findTitleNear(currentTarget, clientX));
+    };
+  }
 }

@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Both controllers serve every path. Drives serve /metrics, /v1/log and /v1/node. Prefer a controller whose status has
-    is_serving. A GET needs a token of any role. Every other request is a change, which needs the administrator role
+    is_serving. A GET needs a token of any role. Every other request is a change, which needs a role that permits it
     and is recorded in the audit log. A change that is answered with 503 may have been applied. A change can carry
     the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
     applied, if one of its names may have changed since that version, and at the latest after about 30 s. This keeps a
@@ -148,6 +148,10 @@ paths:
                 volumes: {type: array, items: {$ref: "#/components/schemas/Name"}}
                 group: {type: string, description: "A volume group, in place of volumes."}
                 has_all_volumes: {type: boolean, description: In place of volumes.}
+                lock_seconds: &lock_seconds
+                  type: integer
+                  minimum: 1
+                  description: For this long, no token can delete the snapshot or its volumes.
       responses: *snapshots_responses
   /v1/snapshots/{name}:
     parameters:
@@ -161,6 +165,22 @@ paths:
       summary: Delete a snapshot. Its clones remain.
       parameters: [{$ref: "#/components/parameters/Force"}]
       responses: *empty_responses
+  /v1/snapshots/{name}/lock:
+    parameters: [{name: name, in: path, required: true, description: As for a deletion., schema: {type: string}}]
+    post:
+      operationId: lockSnapshot
+      summary: Lock a snapshot with all its volumes, or extend its lock. This cannot be undone.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [lock_seconds], properties: {lock_seconds: *lock_seconds}}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: {schema: {type: object, properties: {lock_end_time: {type: string, format: date-time}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/clones:
     post:
       operationId: cloneSnapshot
@@ -281,6 +301,7 @@ paths:
                 volumes: {type: array, items: {$ref: "#/components/schemas/Name"}}
                 has_all_volumes: {type: boolean, description: In place of volumes. Includes those created later.}
                 group: {type: string, description: "A volume group, in place of volumes. Includes later members."}
+                lock_seconds: *lock_seconds
                 may_replace: {type: boolean}
                 interval_seconds: {type: integer, minimum: 1}
                 keep_count: {type: integer, minimum: 1}
@@ -484,8 +505,10 @@ paths:
   /v1/history:
     get:
       operationId: getHistory
-      summary: The array's traffic over a period that ends now.
-      parameters: [{name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 86400, default: 86400}}]
+      summary: The array's traffic over a period.
+      parameters:
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 86400, default: 86400}}
+        - {name: end_time_ms, in: query, description: "Unix time. Default: now.", schema: {type: integer, minimum: 1}}
       responses:
         "200": {description: The history., content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -535,7 +558,8 @@ paths:
               required: [name]
               properties:
                 name: {$ref: "#/components/schemas/Name"}
-                role: {enum: [read-only, administrator], default: read-only}
+                role: {enum: [read-only, snapshots, fencing, administrator], default: read-only}
+                lifetime_seconds: {type: integer, minimum: 1, description: It also expires with the token that creates it.}
       responses:
         "200": {description: The token., content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -585,7 +609,8 @@ components:
   responses:
     Error:
       description: >-
-        400: invalid value or unknown field. 401: missing, wrong or revoked token. 403: read-only token. 404: no such
+        400: invalid value or unknown field. 401: missing, wrong, revoked or expired token. 403: insufficient role.
+        404: no such
         name or path. 409: refused in the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413:
         body over 1 MiB. 503: the catalog, or a shard that must confirm the change, is unavailable, or the audit log is
         full.
@@ -699,7 +724,7 @@ components:
       properties:
         id: {type: string}
         time: {type: string, format: date-time}
-        kind: {enum: [change, refusal, failure, recovery, takeover, stall, refill]}
+        kind: {enum: [change, refusal, failure, recovery, takeover, stall, refill, attachment, expiry]}
         user: {type: [string, "null"], description: "The name of the request's token, if it was valid. *: several."}
         address: {type: [string, "null"], description: "The source of the request. *: several."}
         description: {type: string, description: "For a request: its method, path, query and body."}
@@ -712,7 +737,8 @@ components:
       type: object
       properties: &token_properties
         name: {$ref: "#/components/schemas/Name"}
-        role: {enum: [read-only, administrator]}
+        role: {enum: [read-only, snapshots, fencing, administrator]}
+        expiry_time: {type: [string, "null"], format: date-time}
         creation_time: {type: [string, "null"], format: date-time}
         creator: {type: [string, "null"], description: Null for the built-in token.}
     NewToken:
@@ -742,6 +768,7 @@ components:
         exclusive_bytes:
           type: [integer, "null"]
           description: The flushed, stored bytes that deleting only this would free. Null if its shard does not answer.
+        lock_end_time: {type: [string, "null"], format: date-time, description: Null unless it is locked.}
         is_scheduled: {type: boolean}
         namespace_id: {type: [integer, "null"], description: Its NVMe namespace. Null unless a host was granted it.}
         is_attached: {type: boolean}
@@ -754,6 +781,7 @@ components:
         has_all_volumes: {type: boolean}
         interval_seconds: {type: integer}
         keep_count: {type: integer}
+        lock_seconds: {type: integer}
         next_time: {type: string, format: date-time}
         is_at_limit: {type: boolean, description: The array has too many snapshots for its next one.}
     Holds:
@@ -852,6 +880,7 @@ components:
               severity: {enum: [warning, degraded, stalled]}
               description: {type: string}
               action: {type: string}
+        stalled_volumes: {type: array, items: {type: string}, description: Those whose requests wait in a stall.}
         tolerable_failures:
           type: object
           properties:

@@ -36,8 +36,9 @@ function renderSummary({ tolerable_failures: tolerable, capacity, object_store: 
   renderCard("tolerable", formatNoun(tolerable.drives, "drive"), `and ${tolerable.controllers || "no"} controller`);
   renderCard(
     "capacity",
-    `${formatSize(capacity.used_bytes)} of ${formatSize(capacity.total_bytes)}`,
-    `${formatSize(capacity.provisioned_bytes)} provisioned in ${formatNoun(capacity.volume_count, "volume")}`,
+    `${Math.round((100 * capacity.used_bytes) / (capacity.total_bytes || 1))}% of ${formatSize(capacity.total_bytes)}`,
+    `${formatSize(capacity.used_bytes)} used, ${formatSize(capacity.live_bytes)} live, ` +
+      `${formatSize(capacity.provisioned_bytes)} provisioned in ${formatNoun(capacity.volume_count, "volume")}`,
   );
   renderCard(
     "restore-point",

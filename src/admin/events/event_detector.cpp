@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "admin/health.h"
+#include "admin/health_checks/assessment.h"
 #include "admin/redundancy.h"
 #include "common/units.h"
 
@@ -69,8 +69,9 @@ Observation observe_condition(const char* subject, bool is_present, std::string 
 void observe_health(const ArrayStatus& status, std::vector<Observation>& observations) {
     const HealthReport report = assess_health(*status.config, status);
     const std::string cause = report.problems.empty() ? "" : report.problems.front().description;
-    Observation stall = observe_condition("array stall", report.health == Health::kStalled,
-                                          "the array is stalled: " + cause, "the stall has ended");
+    Observation stall = observe_condition(
+        "array stall", report.health == Health::kStalled,
+        "the array is stalled: " + cause + format_volume_names(report.stalled_volumes), "the stall has ended");
     stall.kind = EventKind::kStall;
     stall.min_duration = kMinStallDuration;
     observations.push_back(std::move(stall));
@@ -148,7 +149,13 @@ void EventDetector::add_status(const ArrayStatus& status, uint64_t time_ms) {
     }
     last_report_time_ms_ = time_ms;
     States states = recorder_.get_states();
-    for (Observation& observation : list_observations(status, controller_, states)) {
+    std::vector<Observation> observations = list_observations(status, controller_, states);
+    // A state that cannot be observed may not last, as a degradation that turns into a stall.
+    std::erase_if(unreported_states_, [&](const auto& entry) {
+        return std::ranges::none_of(
+            observations, [&](const Observation& observation) { return observation.state.subject == entry.first; });
+    });
+    for (Observation& observation : observations) {
         const ReportedState& reported = states[observation.state.subject];
         add_observation(std::move(observation), reported, time_ms);
     }
@@ -158,9 +165,10 @@ void EventDetector::add_observation(Observation observation, const ReportedState
     const auto& [subject, value] = observation.state;
     const auto previous = unreported_states_.extract(subject);
     if (value == reported.value) return;
-    UnreportedState unreported{{value, time_ms}};
+    UnreportedState unreported{{value, time_ms}, observation.description};
     if (previous && previous.mapped().state.value == value) {
-        unreported = {previous.mapped().state, previous.mapped().duration + kPollInterval};
+        unreported = previous.mapped();
+        unreported.duration += kPollInterval;
     }
     const bool may_be_start_up = uptime_ < kStartUpPeriod && !value.empty() && observation.kind != EventKind::kTakeover;
     if (may_be_start_up || unreported.duration < observation.min_duration) {
@@ -169,10 +177,10 @@ void EventDetector::add_observation(Observation observation, const ReportedState
     }
     const uint64_t start_time_ms = unreported.state.start_time_ms;
     if (value.empty() && start_time_ms > reported.start_time_ms) {
-        observation.description +=
+        unreported.description +=
             fmt::format(" after {} s", divide_rounding_up(start_time_ms - reported.start_time_ms, 1000));
     }
-    recorder_.record_event({.time_ms = start_time_ms, .kind = observation.kind, .description = observation.description},
+    recorder_.record_event({.time_ms = start_time_ms, .kind = observation.kind, .description = unreported.description},
                            observation.state);
 }
 

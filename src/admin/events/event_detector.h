@@ -28,6 +28,7 @@ public:
 private:
     struct UnreportedState {
         ReportedState state;
+        std::string description;  // As of `state.start_time_ms`, which becomes the time of the event.
         Duration duration{};
     };
 

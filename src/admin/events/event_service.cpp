@@ -7,6 +7,7 @@
 #include "admin/events/event_text.h"
 #include "common/unix_time.h"
 #include "controller/control_plane/event_exchange.h"
+#include "controller/control_plane/traffic_collector.h"
 
 namespace vdarray {
 namespace {
@@ -56,6 +57,8 @@ EventService::EventService(const Config& config, ControllerIndex index, Blocking
         {.kind = EventKind::kRecovery,
          .description = fmt::format("{} has started vdarray {}", config.controllers[index].name, VDARRAY_VERSION)});
     controller.get_node().get_event_exchange().set_event_source([this] { return recorder_.list_pending_events(); });
+    controller.get_node().get_traffic().set_attachment_observer(
+        std::bind_front(&AttachmentReporter::add_attachment, &attachments_));
     tasks_.spawn(run_detection());
 }
 
@@ -63,7 +66,11 @@ Task<> EventService::run_detection() {
     while (true) {
         co_await sleep_for(EventDetector::kPollInterval);
         const ArrayStatus status = co_await controller_.get_node().get_status();
-        detector_.add_status(status, runtime_.executor.get_unix_time_ms());
+        const uint64_t time_ms = runtime_.executor.get_unix_time_ms();
+        detector_.add_status(status, time_ms);
+        if (!status.catalog) continue;
+        for (std::string& description : attachments_.take_descriptions(*status.catalog, time_ms))
+            recorder_.record_event({.kind = EventKind::kAttachment, .description = std::move(description)});
     }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/blocking_controller.h"
+#include "admin/events/attachment_reporter.h"
 #include "admin/events/event_detector.h"
 #include "admin/http_server.h"
 
@@ -31,6 +32,7 @@ private:
     EventArchive archive_;
     EventRecorder recorder_;
     EventDetector detector_;
+    AttachmentReporter attachments_;
     TaskScope tasks_;
 };
 

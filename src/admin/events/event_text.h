@@ -9,8 +9,8 @@
 namespace vdarray {
 
 // By EventKind.
-constexpr std::array<std::string_view, 7> kEventKindNames = {"change",   "refusal", "failure", "recovery",
-                                                             "takeover", "stall",   "refill"};
+constexpr std::array<std::string_view, 9> kEventKindNames = {"change", "refusal", "failure",    "recovery", "takeover",
+                                                             "stall",  "refill",  "attachment", "expiry"};
 
 std::string_view get_name(EventKind kind);
 // Escapes every byte that is not printable ASCII, so that a request cannot forge a line. A result that would exceed

@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "controller/catalog_size.h"
+#include "controller/event_log_edits.h"
 #include "controller/snapshot_edits.h"
 #include "controller/snapshot_schedules.h"
 
@@ -184,6 +185,36 @@ std::set<VolumeId> collect_attachment_ids(const StatusCollector& collector) {
     return ids;
 }
 
+std::string describe_expiry(const Catalog& catalog, const std::set<VolumeView>& members) {
+    constexpr size_t kMaxDescriptionSize = 4 * kKiB;
+    std::set<Generation> generations;
+    for (const VolumeView& member : members) generations.insert(member.generation);
+    std::string description = "schedules have deleted these snapshots:";
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (!snapshot.is_active() || !generations.contains(snapshot.generation)) continue;
+        if (description.size() > kMaxDescriptionSize) return description + " ...";
+        description += ' ' + snapshot.name;
+    }
+    return description;
+}
+
+// While the event log waits for the bucket, so does the expiry, which could free no space then.
+void expire_snapshots(Catalog& catalog, const StatusCollector& collector, ControllerIndex controller,
+                      uint64_t time_ms) {
+    const std::set<VolumeView> members = find_expired_snapshots(catalog, collect_attachment_ids(collector), time_ms);
+    if (members.empty()) return;
+    const auto [branch, generation] = *members.begin();
+    const ArrayEvent event{.id = uint64_t{generation} << 32 | branch,  // Each member expires once.
+                           .time_ms = time_ms,
+                           .last_time_ms = time_ms,
+                           .kind = EventKind::kExpiry,
+                           .controller = controller,
+                           .description = describe_expiry(catalog, members)};
+    EventLog& log = catalog.event_log;
+    if (try_to_store_event(log, event, compute_event_log_limit(catalog)) || log.sealed_batches.empty())
+        delete_snapshot_members(catalog, members);
+}
+
 uint64_t get_schedule_delay_ms(const Catalog& catalog, uint64_t time_ms) {
     uint64_t delay_ms = kScheduleCheckIntervalMs;
     for (const auto& [name, schedule] : catalog.schedules) {
@@ -201,16 +232,18 @@ Task<> run_snapshot_barriers(CatalogService& catalog, const WorkerPool& workers,
 
 Task<> run_snapshot_schedules(CatalogService& catalog, const StatusCollector& collector) {
     const Executor& executor = co_await GetExecutor{};
-    const auto update = [&executor, &collector](bool is_catalog_full, Catalog& updated) {
-        const std::set<VolumeView> expired = find_expired_snapshots(updated, collect_attachment_ids(collector));
-        if (!expired.empty()) delete_snapshot_members(updated, expired);
+    const ControllerIndex controller = catalog.get_log()->get_root().epoch.get_controller();
+    const auto update = [&executor, &collector, controller](bool is_catalog_full, Catalog& updated) {
+        expire_snapshots(updated, collector, controller, executor.get_unix_time_ms());
         request_scheduled_snapshots(updated, executor.get_unix_time_ms(), is_catalog_full);
         return is_catalog_full ? Status() : check_provisioned_size(updated, kSnapshotCatalogMargin);
     };
     while (true) {
         while (catalog.get_snapshot()->schedules.empty()) co_await catalog.get_changed().wait();
         if (get_schedule_delay_ms(*catalog.get_snapshot(), executor.get_unix_time_ms()) == 0 ||
-            !find_expired_snapshots(*catalog.get_snapshot(), collect_attachment_ids(collector)).empty()) {
+            !find_expired_snapshots(*catalog.get_snapshot(), collect_attachment_ids(collector),
+                                    executor.get_unix_time_ms())
+                 .empty()) {
             for (const bool is_catalog_full : {false, true}) {
                 const Result<CatalogSnapshot> result =
                     co_await catalog.update(std::bind_front(update, is_catalog_full));

@@ -25,6 +25,8 @@ public:
     // By controller. That of a controller that does not respond is empty.
     Task<std::array<VolumeReport, kControllerCount>> collect_volume_reports();
     TrafficHistory& get_history() { return history_; }
+    using AttachmentObserver = std::function<void(const NewAttachment&)>;
+    void set_attachment_observer(AttachmentObserver observer) { attachment_observer_ = std::move(observer); }
 
     // The other controller's requests.
     Task<Result<VolumeReport>> serve(GetVolumeReport request);
@@ -41,6 +43,7 @@ private:
     TrafficAggregator aggregator_;
     std::vector<TrafficBatch> spare_batches_;  // By worker.
     TrafficHistory history_;
+    AttachmentObserver attachment_observer_;
     TaskScope tasks_;
 };
 

@@ -28,6 +28,7 @@ struct TrafficBatch {
     std::vector<Start> starts;
     std::vector<End> ends;
     std::vector<std::weak_ptr<const NbdPath>> opened_paths;
+    std::vector<NewAttachment> attachments;
 };
 
 // One open request. It stays on the worker that started it, and ends at its destruction at the latest.
@@ -73,12 +74,15 @@ public:
         return shared_path;
     }
 
+    void record_attachment(NewAttachment attachment) { batch_.attachments.push_back(std::move(attachment)); }
+
     // Returns what was recorded since the last call, and continues in the memory of `spare`.
     TrafficBatch exchange_batch(TrafficBatch spare) {
         spare.first_request_number = batch_.first_request_number + batch_.starts.size();
         spare.starts.clear();
         spare.ends.clear();
         spare.opened_paths.clear();
+        spare.attachments.clear();
         return std::exchange(batch_, std::move(spare));
     }
 

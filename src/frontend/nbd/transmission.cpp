@@ -455,6 +455,7 @@ private:
 std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, PooledFrontend& frontend,
                                                     Export target) {
     Attachment attachment = context.pool.get_service().attach_volume(target.attachment_id);
+    context.pool.get_traffic_meter().record_attachment({target.host.address, /*nqn=*/"", target.volume, target.view});
     return std::make_unique<Transmission>(std::move(context), frontend, std::move(target), std::move(attachment),
                                           std::nullopt);
 }

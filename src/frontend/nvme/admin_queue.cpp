@@ -88,6 +88,7 @@ CommandStatus AdminQueue::add_io_queue(uint16_t queue_id, const HostIdentity& ho
     // A second connection for a queue would share its association with the writes abandoned on the first.
     const bool is_new = io_queues_.emplace(queue_id, IoQueueLocation{&pool, connection}).second;
     subsystem_.invalidate_host_paths();
+    if (io_queues_.size() == 1) get_pool().get_traffic_meter().record_attachment({host_.address, host_.nqn});
     return is_new ? CommandStatus::kSuccess : CommandStatus::kSequenceError;
 }
 

@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/events/event_detector.h"
 #include "admin/status_report.h"
 #include "local/profiles.h"
+#include "support/simulation.h"
 
 namespace vdarray {
 namespace {
@@ -46,6 +48,29 @@ protected:
     const Config config = make_local_config(*find_profile("dev"));
     ArrayStatus status;
 };
+
+TEST_F(HealthTest, EventThatIsRecordedAfterADelayHasTheTextOfItsTime) {
+    Simulation simulation;
+    const auto update_catalog = [](CatalogUpdate) -> Task<Result<CatalogSnapshot>> {
+        co_return absl::UnavailableError("offline");
+    };
+    const CatalogAccess access{[] { return CatalogSnapshot(); }, update_catalog};
+    EventArchive archive(simulation.get_runtime(), access);
+    EventRecorder recorder(simulation.get_runtime(), 0, access, archive);
+    EventDetector detector(0, recorder);
+    status.config = std::make_shared<Config>(config);
+    fail_drive(3);
+    const std::string first_cause = get_report().problems.front().description;
+    for (uint64_t time_ms = 500; time_ms <= 10'000; time_ms += 500) {
+        detector.add_status(status, time_ms);
+        status.controllers[1].state = ControllerState::kDown;
+    }
+    ASSERT_NE(get_report().problems.front().description, first_cause);
+    EXPECT_THAT(recorder.list_pending_events(),
+                testing::Contains(
+                    testing::AllOf(testing::Field(&ArrayEvent::time_ms, 500),
+                                   testing::Field(&ArrayEvent::description, "the array is degraded: " + first_cause))));
+}
 
 TEST_F(HealthTest, AHealthyArrayHasTheFullBudget) {
     EXPECT_EQ(get_report().health, Health::kHealthy);

@@ -15,7 +15,7 @@ protected:
     void run_schedules_at(Duration elapsed, const std::set<VolumeId>& attachment_ids = {}) {
         request_scheduled_snapshots(catalog, kTimeMs + elapsed / 1ms);
         activate_snapshots();
-        delete_snapshot_members(catalog, find_expired_snapshots(catalog, attachment_ids));
+        delete_snapshot_members(catalog, find_expired_snapshots(catalog, attachment_ids, kTimeMs + elapsed / 1ms));
     }
 };
 
@@ -30,7 +30,7 @@ TEST_F(SnapshotSchedulesTest, PendingSnapshotNeitherAccumulatesNorExpiresOthers)
     for (const Duration elapsed : {0h, 1h}) run_schedules_at(elapsed);
     for (const Duration elapsed : {2h, 3h}) request_scheduled_snapshots(catalog, kTimeMs + elapsed / 1ms);
     EXPECT_THAT(catalog.snapshots.get_entries(), SizeIs(3));
-    EXPECT_THAT(find_expired_snapshots(catalog, {}), SizeIs(0));
+    EXPECT_THAT(find_expired_snapshots(catalog, {}, kTimeMs), SizeIs(0));
 }
 
 TEST_F(SnapshotSchedulesTest, GrantedAndAttachedSnapshotsExpireAfterTheirUse) {
@@ -61,6 +61,20 @@ TEST_F(SnapshotSchedulesTest, PausesWhileItsVolumeIsDeletedAndEndsWithItsPurge) 
     EXPECT_THAT(list_snapshots(), SizeIs(1));
     purge_volume(catalog, kData);
     EXPECT_THAT(catalog.schedules, SizeIs(0));
+}
+
+TEST_F(SnapshotSchedulesTest, LockedSnapshotsOutlastALowerKeepCount) {
+    ASSERT_EQ(set_schedule(
+                  catalog, "h",
+                  {.volumes = std::vector{kData}, .interval_seconds = 3600, .keep_count = 3, .lock_seconds = 3 * 3600},
+                  /*may_replace=*/true),
+              Status());
+    for (const Duration elapsed : {0h, 1h}) run_schedules_at(elapsed);
+    ASSERT_EQ(set_schedule(catalog, "h", {std::vector{kData}, 3600, 1}, /*may_replace=*/true), Status());
+    run_schedules_at(2h);
+    EXPECT_THAT(list_snapshots(), SizeIs(3));
+    run_schedules_at(4h);
+    EXPECT_THAT(list_snapshots(), SizeIs(1));
 }
 
 TEST_F(SnapshotSchedulesTest, RefusesSettingsBeyondTheLimits) {
