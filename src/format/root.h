@@ -11,6 +11,7 @@
 #include "common/types.h"
 #include "format/lineage.h"
 #include "format/object_keys.h"
+#include "format/timeline.h"
 
 namespace vdarray {
 
@@ -123,6 +124,7 @@ struct Root {
     LaggingMembers lagging_members;
     // Unix time of the catalog's last takeover or update. For a data shard, see get_accepted_loss_time_ms().
     uint64_t catalog_change_time_ms = 0;
+    TimelineHistory history;  // Only of the catalog. The `view` of a data shard names its timelines.
 
     // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
     uint64_t get_accepted_loss_time_ms() const { return catalog_change_time_ms; }
@@ -145,7 +147,7 @@ struct Root {
 
     VDARRAY_TAGGED_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces,
                           checkpoint, kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots,
-                          unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms)
+                          unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms, kSinceVersion4, history)
 };
 
 }  // namespace vdarray

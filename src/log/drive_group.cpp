@@ -105,6 +105,7 @@ private:
 DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t drive_group_index,
                        std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links)
     : config_(config),
+      random_(runtime.random),
       first_drive_(drive_group_index * kDriveGroupSize),
       make_heartbeat_(std::move(make_heartbeat)),
       tasks_(runtime.executor) {

@@ -45,6 +45,7 @@ public:
     void collect_late_drives(std::set<size_t>& drives);
 
     size_t get_index() const { return first_drive_ / kDriveGroupSize; }
+    Random& get_random() const { return random_; }
     SlotMask get_responding_slots() const { return responding_slots_; }
     // Unlike the complement of that, excludes connections that are only just being opened.
     SlotMask get_unreachable_slots() const;
@@ -81,6 +82,7 @@ private:
     Task<> run_heartbeats();
 
     const Config& config_;
+    Random& random_;
     size_t first_drive_;
     std::function<DriveHeartbeat()> make_heartbeat_;
     Observer* observer_ = nullptr;

@@ -15,9 +15,11 @@ Task<Result<Root>> download_root_copy(Runtime runtime, RootCopyKey key) {
         co_await retry_request(runtime.random, [&] { return runtime.object_store.get_object(name, std::nullopt); });
     CO_RETURN_IF_ERROR(object.status());
     Result<Root> root = decode_root_copy(name, *object);
-    if (!root.ok() || (root->array_id == key.array_id && root->shard == key.shard)) co_return root;
-    co_return make_error(StatusCode::kDataLoss, "object {} holds the root of shard {} of array {:016x}", name,
-                         root->shard, root->array_id);
+    CO_RETURN_IF_ERROR(root.status());
+    const std::string expected_name =
+        format_root_copy_key({root->array_id, key.hold_id, root->shard, root->epoch, root->revision});
+    if (name == expected_name) co_return root;
+    co_return make_error(StatusCode::kDataLoss, "object {} holds the root of {}", name, expected_name);
 }
 
 }  // namespace

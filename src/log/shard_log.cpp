@@ -65,6 +65,12 @@ Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
         });
 }
 
+Future<> ShardLog::start_timeline() {
+    return roots_.update([this](Root& root) {
+        root.history.start_timeline(runtime_.random.generate_id(), root.epoch, root.get_version());
+    });
+}
+
 template <typename Value>
 Task<Value> ShardLog::unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read) {
     BulkLogReader::Outcome<Value> outcome = co_await std::move(read);

@@ -70,6 +70,8 @@ public:
 
     // Commits a root, whether or not the result is awaited.
     Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
+    // Only for the catalog.
+    Future<> start_timeline();
     Future<> add_held_root(HeldRoot held_root);
     void remove_held_root(HoldId hold_id);
     // Returns once a checkpoint covers every record committed so far.

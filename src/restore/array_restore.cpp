@@ -156,7 +156,10 @@ VolumeId choose_next_volume_id(VolumeId first_unused_id, ArrayId array_id) {
 }
 
 std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage) {
-    std::map<ShardId, Root> roots{{kCatalogShard, {.lineage = lineage}}};
+    const Root& source = point.catalog_root;
+    std::map<ShardId, Root> roots;
+    roots[kCatalogShard] = {
+        .epoch = source.epoch, .revision = source.revision, .lineage = lineage, .history = source.history};
     for (const InspectedShard& shard : point.shards) {
         Root& root = roots[shard.root.shard] = {.checkpoint = shard.root.checkpoint, .lineage = lineage};
         root.lineage.lost_map_volume_limit = shard.root.lineage.lost_map_volume_limit;

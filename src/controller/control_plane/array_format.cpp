@@ -137,6 +137,8 @@ Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<
     if (is_restore && newest_root_.array_id != 0) CO_RETURN_IF_ERROR(co_await retire_catalog(epoch));
     roots[kCatalogShard].checkpoint.restore_point_ms = catalog.creation_time_ms;
     roots[kCatalogShard].checkpoint.state = encode_catalog(catalog);
+    roots[kCatalogShard].history.start_timeline(runtime_.random.generate_id(), epoch,
+                                                roots[kCatalogShard].get_version());
     for (auto& [shard, root] : roots) {
         DriveGroup& drive_group = *drive_groups_[catalog.topology.get_log_drive_group(shard)];
         root.array_id = catalog.array_id;

@@ -18,6 +18,7 @@ public:
     // Returns an epoch for a restore, with at least `min_counter`, that is higher than that of any earlier attempt.
     Epoch choose_restore_epoch(uint32_t min_counter) const;
     // Stores a root of `epoch` for each shard of `catalog`, with the checkpoint and lineage that it has in `roots`.
+    // The new timeline forks from the history and version of the catalog's root in `roots`.
     Task<Status> store_roots(Catalog catalog, Epoch epoch, std::map<ShardId, Root> roots);
 
 private:

@@ -67,6 +67,10 @@ void CatalogService::stop() {
     stopped_.notify_all();
 }
 
+void CatalogService::start_timeline() {
+    if (log_) std::ignore = log_->start_timeline();
+}
+
 void CatalogService::publish_catalog(Catalog catalog) {
     changed_.notify_all();
     if (snapshot_ && catalog.version <= snapshot_->version) return;
@@ -282,6 +286,8 @@ Task<> CatalogService::advance_version_periodically() {
 }
 
 Task<> CatalogService::commit_catalog(Catalog catalog, Bytes state) {
+    // A fork from memory snapshots has no takeover, and its holds must not share a timeline with the original's.
+    if (catalog.next_hold_id != snapshot_->next_hold_id) start_timeline();
     co_await log_->commit_checkpoint(
         {.state = std::move(state), .restore_point_ms = runtime_.executor.get_unix_time_ms()}, {});
     publish_catalog(std::move(catalog));

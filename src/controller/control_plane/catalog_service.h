@@ -22,6 +22,8 @@ public:
     void start_following(Epoch view);
     // Ends either role.
     void stop();
+    // Does nothing unless this controller leads.
+    void start_timeline();
 
     // These wait briefly for a role, and end within a few failure timeouts.
     Task<Result<CatalogSnapshot>> read();

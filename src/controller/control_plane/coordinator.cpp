@@ -613,6 +613,7 @@ void Coordinator::force_local_takeovers(ForceMode mode) {
     // It lasts a while, because the shards of a cold array are assigned only after the catalog is acquired.
     const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
     if (mode != ForceMode::kAcceptDataLoss) return restarts_.skip_bucket_until(deadline);
+    catalog_.start_timeline();
     catalog_takeover_.force_until(deadline);
     restarts_.force_until(deadline);
     workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
