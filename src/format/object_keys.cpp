@@ -2,7 +2,7 @@
 
 #include <fmt/compile.h>
 
-#include <charconv>
+#include "format/hexadecimal.h"
 
 namespace vdarray {
 namespace {
@@ -15,13 +15,6 @@ std::string format_name(const StripKey& key, char separator) {
                    separator, separator, key.drive, separator, key.shard, separator, key.segment.epoch.value,
                    key.segment.number);
     return name;
-}
-
-template <typename Integer>
-Integer parse_hexadecimal(std::string_view text, size_t offset) {
-    Integer value = 0;
-    std::from_chars(&text[offset], &text[offset] + 2 * sizeof(Integer), value, 16);
-    return value;
 }
 
 std::optional<StripKey> parse_name(std::string_view text, char separator) {
