@@ -104,6 +104,10 @@ public:
         // An earlier deletion can be stored and not in force.
         if (!volume.ok()) RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, {request.name})));
         RETURN_IF_ERROR(volume.status());
+        if (request.id && *request.id != (*volume)->id) {
+            return make_error(StatusCode::kAborted, "volume {} has id {}, not {}; nothing was deleted", request.name,
+                              (*volume)->id, *request.id);
+        }
         if (!request.is_forced) RETURN_IF_ERROR(check_is_detached(**volume));
         const auto update = [id = (*volume)->id](Catalog& catalog) { return vdarray::delete_volume(catalog, id); };
         const Result<CatalogSnapshot> updated = update_catalog(request, "deleted volume " + request.name, update);
@@ -435,32 +439,33 @@ private:
 struct Route {
     HttpMethod method;
     const char* path;
+    Precondition precondition;
     Result<Json> (ControllerApi::*handler)(const ApiRequest&);
 };
 
 constexpr Route kRoutes[] = {
-    {HttpMethod::kGet, "/v1/status", &ControllerApi::get_status},
-    {HttpMethod::kGet, "/v1/config", &ControllerApi::get_config},
-    {HttpMethod::kGet, "/v1/volumes", &ControllerApi::list_volumes},
-    {HttpMethod::kPost, "/v1/volumes", &ControllerApi::create_volumes},
-    {HttpMethod::kPatch, "/v1/volumes/{name}", &ControllerApi::change_volume},
-    {HttpMethod::kDelete, "/v1/volumes/{name}", &ControllerApi::delete_volume},
-    {HttpMethod::kGet, "/v1/hosts", &ControllerApi::list_hosts},
-    {HttpMethod::kPost, "/v1/hosts", &ControllerApi::add_host},
-    {HttpMethod::kGet, "/v1/hosts/{name}", &ControllerApi::get_host},
-    {HttpMethod::kDelete, "/v1/hosts/{name}", &ControllerApi::remove_host},
-    {HttpMethod::kPost, "/v1/hosts/{name}/grant", &ControllerApi::set_grants<true>},
-    {HttpMethod::kPost, "/v1/hosts/{name}/revoke", &ControllerApi::set_grants<false>},
-    {HttpMethod::kPost, "/v1/verifications", &ControllerApi::start_verification},
-    {HttpMethod::kGet, "/v1/verifications/{name}", &ControllerApi::get_verification},
-    {HttpMethod::kPost, "/v1/array/adopt-bucket", &ControllerApi::adopt_bucket},
-    {HttpMethod::kGet, "/v1/holds", &ControllerApi::list_holds},
-    {HttpMethod::kPost, "/v1/holds", &ControllerApi::add_hold},
-    {HttpMethod::kDelete, "/v1/holds/{name}", &ControllerApi::release_hold},
-    {HttpMethod::kPost, "/v1/array/expand", &ControllerApi::expand_array},
-    {HttpMethod::kPost, "/v1/controller/drain", &ControllerApi::set_draining<true>},
-    {HttpMethod::kPost, "/v1/controller/resume", &ControllerApi::set_draining<false>},
-    {HttpMethod::kPost, "/v1/controller/force-takeover", &ControllerApi::force_takeover},
+    {HttpMethod::kGet, "/v1/status", Precondition::kNone, &ControllerApi::get_status},
+    {HttpMethod::kGet, "/v1/config", Precondition::kNone, &ControllerApi::get_config},
+    {HttpMethod::kGet, "/v1/volumes", Precondition::kNone, &ControllerApi::list_volumes},
+    {HttpMethod::kPost, "/v1/volumes", Precondition::kNone, &ControllerApi::create_volumes},
+    {HttpMethod::kPatch, "/v1/volumes/{name}", Precondition::kBaseVersion, &ControllerApi::change_volume},
+    {HttpMethod::kDelete, "/v1/volumes/{name}", Precondition::kBaseVersionOrId, &ControllerApi::delete_volume},
+    {HttpMethod::kGet, "/v1/hosts", Precondition::kNone, &ControllerApi::list_hosts},
+    {HttpMethod::kPost, "/v1/hosts", Precondition::kNone, &ControllerApi::add_host},
+    {HttpMethod::kGet, "/v1/hosts/{name}", Precondition::kNone, &ControllerApi::get_host},
+    {HttpMethod::kDelete, "/v1/hosts/{name}", Precondition::kBaseVersion, &ControllerApi::remove_host},
+    {HttpMethod::kPost, "/v1/hosts/{name}/grant", Precondition::kBaseVersion, &ControllerApi::set_grants<true>},
+    {HttpMethod::kPost, "/v1/hosts/{name}/revoke", Precondition::kBaseVersion, &ControllerApi::set_grants<false>},
+    {HttpMethod::kPost, "/v1/verifications", Precondition::kNone, &ControllerApi::start_verification},
+    {HttpMethod::kGet, "/v1/verifications/{name}", Precondition::kNone, &ControllerApi::get_verification},
+    {HttpMethod::kPost, "/v1/array/adopt-bucket", Precondition::kBaseVersionAndStatus, &ControllerApi::adopt_bucket},
+    {HttpMethod::kGet, "/v1/holds", Precondition::kNone, &ControllerApi::list_holds},
+    {HttpMethod::kPost, "/v1/holds", Precondition::kNone, &ControllerApi::add_hold},
+    {HttpMethod::kDelete, "/v1/holds/{name}", Precondition::kBaseVersion, &ControllerApi::release_hold},
+    {HttpMethod::kPost, "/v1/array/expand", Precondition::kBaseVersion, &ControllerApi::expand_array},
+    {HttpMethod::kPost, "/v1/controller/drain", Precondition::kBaseStatus, &ControllerApi::set_draining<true>},
+    {HttpMethod::kPost, "/v1/controller/resume", Precondition::kBaseStatus, &ControllerApi::set_draining<false>},
+    {HttpMethod::kPost, "/v1/controller/force-takeover", Precondition::kBaseStatus, &ControllerApi::force_takeover},
 };
 
 }  // namespace
@@ -469,7 +474,7 @@ void add_controller_routes(HttpServer& server, const Config& config, ControllerI
                            BlockingController& controller, Metrics& metrics) {
     const auto api = std::make_shared<ControllerApi>(config, index, controller);
     for (const Route& route : kRoutes) {
-        server.add_api_route(route.method, route.path, std::bind_front(route.handler, api));
+        server.add_api_route(route.method, route.path, route.precondition, std::bind_front(route.handler, api));
     }
     for (const Asset& asset : get_assets()) {
         server.add_public_document(asset.path, asset.content_type, [&asset] { return asset.content; });

@@ -80,19 +80,29 @@ Result<std::optional<uint64_t>> read_integer_header(const httplib::Request& requ
     return make_error(StatusCode::kInvalidArgument, "{} is {:?}; use the {} of /v1/status", name, text, status_field);
 }
 
-Result<Json> call_handler(const auto& handler, const httplib::Request& request) {
-    // The library copies values recursively, so their depth must be bounded.
-    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
+// Leaves the body empty.
+Result<ApiRequest> parse_request_head(const httplib::Request& request) {
     const auto base_version = read_integer_header(request, kBaseVersionHeader, "catalog_version");
     RETURN_IF_ERROR(base_version.status());
     const auto base_status_id = read_integer_header(request, kBaseStatusHeader, "status_id");
     RETURN_IF_ERROR(base_status_id.status());
+    std::optional<uint64_t> id;
+    if (request.has_param("id") && !absl::SimpleAtoi(request.get_param_value("id"), &id.emplace())) {
+        return make_error(StatusCode::kInvalidArgument, "id is {:?}; use a non-negative integer",
+                          request.get_param_value("id"));
+    }
+    return ApiRequest{.name = request.matches.str(1),
+                      .is_forced = request.get_param_value("force") == "true",
+                      .base_version = *base_version,
+                      .base_status_id = *base_status_id,
+                      .id = id};
+}
+
+Result<Json> call_handler(const auto& handler, ApiRequest api_request, const std::string& body) {
+    // The library copies values recursively, so their depth must be bounded.
+    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
     try {
-        const ApiRequest api_request{.name = request.matches.str(1),
-                                     .body = Json::parse(request.body.empty() ? "{}" : request.body, limit_depth),
-                                     .is_forced = request.get_param_value("force") == "true",
-                                     .base_version = *base_version,
-                                     .base_status_id = *base_status_id};
+        api_request.body = Json::parse(body.empty() ? "{}" : body, limit_depth);
         if (api_request.body.is_object()) return handler(api_request);
         return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
     } catch (const Json::exception& error) {
@@ -178,11 +188,19 @@ Status HttpServer::bind_port(const Address& address) {
                       address.host, address.port, std::strerror(errno));
 }
 
-void HttpServer::add_api_route(HttpMethod method, const std::string& path,
+void HttpServer::add_api_route(HttpMethod method, const std::string& path, Precondition precondition,
                                std::function<Result<Json>(const ApiRequest&)> handler) {
     const std::string pattern = absl::StrReplaceAll(path, {{"{name}", "([^/]{1,256})"}});
-    const httplib::Server::Handler serve = [handler = std::move(handler)](const auto& request, auto& response) {
-        set_result(response, call_handler(handler, request));
+    const httplib::Server::Handler serve = [precondition, handler = std::move(handler)](const auto& request,
+                                                                                        auto& response) {
+        const Result<ApiRequest> api_request = parse_request_head(request);
+        if (!api_request.ok()) return set_result(response, api_request.status());
+        if (const Status status = check_precondition(precondition, *api_request); !status.ok()) {
+            set_result(response, status);
+            response.status = 428;
+            return;
+        }
+        set_result(response, call_handler(handler, *api_request, request.body));
     };
     if (method == HttpMethod::kGet) server_->Get(pattern, serve);
     if (method == HttpMethod::kPost) server_->Post(pattern, serve);

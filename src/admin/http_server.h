@@ -5,6 +5,7 @@
 
 #include "admin/http_transport.h"
 #include "admin/json.h"
+#include "admin/precondition.h"
 
 namespace httplib {
 class Server;
@@ -21,6 +22,7 @@ struct ApiRequest {
     bool is_forced = false;
     std::optional<uint64_t> base_version;    // From kBaseVersionHeader.
     std::optional<uint64_t> base_status_id;  // From kBaseStatusHeader.
+    std::optional<uint64_t> id;              // From the query: the expected id of the object that `name` names.
 };
 
 // Handlers run on the server's own threads. Every request other than a GET of a public document needs the token.
@@ -34,7 +36,7 @@ public:
     ~HttpServer();
 
     // A Json::exception from `handler` is reported as a malformed request.
-    void add_api_route(HttpMethod method, const std::string& path,
+    void add_api_route(HttpMethod method, const std::string& path, Precondition precondition,
                        std::function<Result<Json>(const ApiRequest&)> handler);
     void add_public_document(const std::string& path, const std::string& content_type,
                              std::function<std::string()> make_content);

@@ -29,7 +29,8 @@ void add_node_routes(HttpServer& server, Metrics& metrics, std::function<void(Me
         if (collect_extra) collect_extra(extra_metrics);
         return format_metrics(metrics, has_token) + format_metrics(extra_metrics, has_token);
     });
-    server.add_api_route(HttpMethod::kGet, "/v1/log", [](const ApiRequest&) { return Json(get_recent_log_lines()); });
+    server.add_api_route(HttpMethod::kGet, "/v1/log", Precondition::kNone,
+                         [](const ApiRequest&) { return Json(get_recent_log_lines()); });
 }
 
 }  // namespace vdarray

@@ -227,6 +227,14 @@ class Cluster:
     def get_token(self):
         return (self.directory / "admin.token").read_text().strip()
 
+    def make_api_headers(self, name):
+        """Returns the headers of an API request that is based on the current status of a controller."""
+        headers = {"Authorization": f"Bearer {self.get_token()}", "Content-Type": "application/json"}
+        request = urllib.request.Request(self.get_admin_url(name) + "/v1/status", headers=headers)
+        with HTTP_OPENER.open(request, timeout=10) as response:
+            status = json.load(response)
+        return headers | {"Base-Catalog-Version": status["catalog_version"], "Base-Status-Id": status["status_id"]}
+
     def get_metrics(self, name, token=None):
         """Returns a node's samples by series, such as 'vdarray_array_health{health="healthy"}'."""
         headers = {"Authorization": f"Bearer {token}"} if token else {}

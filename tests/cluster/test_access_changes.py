@@ -18,7 +18,7 @@ def test_a_change_whose_client_gave_up_on_a_paused_controller_is_discarded(clust
     cluster.create_volumes("data")
     cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
     expected_hosts = cluster.run_json("host", "list")
-    headers = {"Authorization": f"Bearer {cluster.get_token()}", "Content-Type": "application/json"}
+    headers = cluster.make_api_headers(CONTROLLERS[1])
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(cluster.get_admin_url(CONTROLLERS[1])).netloc)
     cluster.pause_nodes(CONTROLLERS[1])
     cluster.wait_for_health("degraded")
@@ -85,7 +85,6 @@ def test_an_abandoned_drain_that_is_delivered_after_its_reversal_is_discarded(cl
     assert cluster.get_status()["controllers"][0]["state"] == "up"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/abandoned-drain-applied-late.md")
 def test_an_abandoned_drain_without_a_base_status_id_is_discarded_after_its_reversal(cluster):
     request = abandon_command(cluster, "host", "remove", "db")  # `controller drain` would bypass the proxy.
     request = request.replace(b"DELETE /v1/hosts/db", b"POST /v1/controller/drain")
@@ -117,9 +116,19 @@ def test_an_abandoned_deletion_does_not_delete_the_next_volume_of_that_name(clus
     assert "data" in cluster.list_volumes()
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
-                   reason="see journal/failed-catalog-change-applied-late.md")
-@pytest.mark.parametrize("has_base_version", [False, True])
+def test_an_abandoned_deletion_without_a_base_version_keeps_the_next_volume_of_that_name(cluster):
+    old_id = cluster.create_volumes("data")[0]["id"]
+    request = re.sub(rb"Base-Catalog-Version: \d+\r\n", b"", abandon_command(cluster, "volume", "delete", "data"))
+    cluster.run_cli("volume", "delete", "data")
+    new_id = cluster.create_volumes("data")[0]["id"]
+    for query, expected_status in [("", 428), ("?id=", 400), (f"?id={old_id}", 412), (f"?id={new_id}", 200)]:
+        response = deliver_request(cluster, request.replace(b"/data", f"/data{query}".encode()))
+        assert ("data" in cluster.list_volumes()) == (expected_status != 200)
+        assert int(response.split()[1]) == expected_status
+
+
+@pytest.mark.parametrize("has_base_version", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=False, raises=pytest.fail.Exception, reason="see journal/failed-catalog-change-applied-late.md"))])
 def test_an_abandoned_grant_is_discarded_after_a_listing_or_without_a_base_version(cluster, has_base_version):
     cluster.create_volumes("data")
     cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
@@ -188,7 +197,8 @@ def test_a_follower_that_missed_a_revocation_enforces_it_when_it_gets_the_shard(
         wait_until_stopped(cluster.get_node(follower)["pid"])
         association.io_queue.sendall(encode_write(volume["id"], b"b" * 4096))
         cluster.run_cli("host", "revoke", "db", name)
-        head = f"POST /v1/controller/drain?force=true HTTP/1.1\r\nAuthorization: Bearer {cluster.get_token()}\r\n"
+        head = "POST /v1/controller/drain?force=true HTTP/1.1\r\n"
+        head += "".join(f"{header}: {value}\r\n" for header, value in cluster.make_api_headers(leader).items())
         response = deliver_request(cluster, f"{head}Content-Length: 0\r\n\r\n".encode(), leader)
         assert response.startswith(b"HTTP/1.1 200")
         wait_until(lambda: cluster.list_volumes()[name]["owner"] is None, "the leader has released the shard")

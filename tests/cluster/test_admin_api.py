@@ -15,11 +15,14 @@ import yaml
 
 from harness import CONTROLLERS, DRIVES, HTTP_OPENER, MIB, REPOSITORY, run_command, run_vdarray, wait_until
 
+UNCONDITIONAL_CHANGES = {"createVolumes", "addHost", "addHold", "startVerification"}
 
-def send_request(cluster, method, path, body=None, node="controller-0", token=None):
+
+def send_request(cluster, method, path, body=None, node="controller-0", token=None, extra_headers=None):
     """Returns the HTTP status and the response body."""
     data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
     headers = {"Authorization": f"Bearer {token or cluster.get_token()}", "Content-Type": "application/json"}
+    headers |= extra_headers or {}
     request = urllib.request.Request(cluster.get_admin_url(node) + path, data, headers, method=method)
     try:
         with HTTP_OPENER.open(request, timeout=30) as response:
@@ -36,6 +39,20 @@ def make_strict(schema):
     if "properties" in schema:
         strict.update(required=list(schema["properties"]), additionalProperties=False)
     return strict
+
+
+def list_header_names(document, operation):
+    shared_parameters = document["components"]["parameters"]
+    parameters = [shared_parameters[entry["$ref"].rpartition("/")[2]] if "$ref" in entry else entry
+                  for entry in operation.get("parameters", [])]
+    return [parameter["name"] for parameter in parameters if parameter["in"] == "header"]
+
+
+def test_a_base_version_above_the_current_one_is_refused(shared_cluster):
+    shared_cluster.create_volumes("kept")
+    headers = {"Base-Catalog-Version": 2**63}
+    assert send_request(shared_cluster, "DELETE", "/v1/volumes/kept", extra_headers=headers)[0] == 412
+    shared_cluster.run_cli("volume", "delete", "kept")
 
 
 @pytest.mark.parametrize("node", CONTROLLERS)
@@ -64,7 +81,13 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         if operation["operationId"] == "getVerification":
             verification = json.loads(send_request(cluster, "POST", "/v1/verifications", {}, node)[1])
             path = path.replace("example", verification["id"])
-        http_status, text = send_request(cluster, method, path, body, node)
+        headers = {name: cluster.make_api_headers(node)[name] for name in list_header_names(document, operation)}
+        assert headers or method == "GET" or operation["operationId"] in UNCONDITIONAL_CHANGES
+        for name in headers:
+            other_headers = {key: value for key, value in headers.items() if key != name}
+            http_status, text = send_request(cluster, method, path, body, node, extra_headers=other_headers)
+            assert http_status == 428 and name in text, (method, path, text)
+        http_status, text = send_request(cluster, method, path, body, node, extra_headers=headers)
         # test_runbooks.py and test_bucket_damage.py have the states in which these are accepted.
         if operation["operationId"] in ("forceTakeover", "adoptBucket"):
             assert http_status == 409 and json.loads(text)["error"]

@@ -4,13 +4,11 @@ info:
   version: "1"
   description: >-
     Both controllers serve every path. Drives serve /metrics and /v1/log. Prefer a controller whose status has
-    is_serving. A change that is answered with 503 may have been applied. A change of a volume, host or hold can
-    carry the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
-    applied, if one of its names may have changed since that version, and at the latest after about 30 s. This keeps a
-    request that the network has delayed from overriding a later one. After a 412, get the status and send it again.
-    An expansion with that header expires likewise. For the paths under /v1/controller, and for an adopt-bucket that
-    starts the array, send the status_id of that controller's status as Base-Status-Id. It is refused after 10 s, after
-    another such request, and after a restart.
+    is_serving. A change that is answered with 503 may have been applied. A request that can destroy or expose data,
+    stop a node or undo a later change must name the state that it is based on, and gets 428 otherwise. This keeps a
+    request that the network has delayed from overriding a later one. Each operation lists the headers that it needs.
+    Sending both Base-Catalog-Version and Base-Status-Id with every change is always correct. After a 412, nothing was
+    changed: get the status and send the request again.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{token: []}]
 
@@ -50,6 +48,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     patch:
       operationId: changeVolume
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Grow a volume, or set its limits.
       requestBody:
         required: true
@@ -68,7 +67,10 @@ paths:
     delete:
       operationId: deleteVolume
       summary: Delete a volume and its data.
-      parameters: [{name: force, in: query, description: Delete it although it is attached., schema: {type: boolean}}]
+      parameters:
+        - {name: id, in: query, description: "The volume's id. A volume with another id gives 412.", schema: {type: integer}}
+        - {name: Base-Catalog-Version, in: header, description: Required without id., schema: {type: integer}}
+        - {name: force, in: query, description: Delete it although it is attached., schema: {type: boolean}}
       responses: &empty_responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -92,7 +94,11 @@ paths:
       responses: *hold_responses
   /v1/holds/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
-    delete: {operationId: releaseHold, summary: Start the release of a hold., responses: *empty_responses}
+    delete:
+      operationId: releaseHold
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Start the release of a hold.
+      responses: *empty_responses
   /v1/hosts:
     get:
       operationId: listHosts
@@ -122,11 +128,16 @@ paths:
   /v1/hosts/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
     get: {operationId: getHost, summary: Describe a host., responses: *host_responses}
-    delete: {operationId: removeHost, summary: Remove a host and its grants., responses: *empty_responses}
+    delete:
+      operationId: removeHost
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Remove a host and its grants.
+      responses: *empty_responses
   /v1/hosts/{name}/grant:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       operationId: grantVolumes
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Let a host use volumes.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
@@ -134,6 +145,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       operationId: revokeVolumes
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Withdraw a host's access to volumes.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
@@ -159,26 +171,33 @@ paths:
   /v1/array/adopt-bucket:
     post:
       operationId: adoptBucket
-      parameters: [{name: force, in: query, description: Adopt it although the local disks lack data., schema: {type: boolean}}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {$ref: "#/components/parameters/BaseStatusId"}
+        - {name: force, in: query, description: Adopt it although the local disks lack data., schema: {type: boolean}}
       summary: Accept the empty bucket that every node reaches. Refused while a drive reaches the array's bucket.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/controller/drain:
     post:
       operationId: drainController
-      parameters: [{name: force, in: query, description: Drain it although a host has no other path., schema: {type: boolean}}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseStatusId"}
+        - {name: force, in: query, description: Drain it although a host has no other path., schema: {type: boolean}}
       summary: Start moving this controller's shards to its peer. Poll the status until its state is drained.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/controller/resume:
     post:
       operationId: resumeController
+      parameters: [{$ref: "#/components/parameters/BaseStatusId"}]
       summary: Cancel this controller's drain.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/controller/force-takeover:
     post:
       operationId: forceTakeover
+      parameters: [{$ref: "#/components/parameters/BaseStatusId"}]
       summary: Proceed with 5 restarted drives per group, or without the bucket. Loses acknowledged writes if one has an old log device.
       description: Refused unless the status has can_force_takeover. Also drops a record that the status reports as lost, and the later ones of its shard.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
@@ -186,6 +205,7 @@ paths:
   /v1/array/expand:
     post:
       operationId: expandArray
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Add whole drive groups of blank, running drives. Adds all or none, and can be repeated.
       requestBody:
         required: true
@@ -244,6 +264,22 @@ components:
     token: {type: http, scheme: bearer, description: The content of admin.token_file.}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    BaseCatalogVersion:
+      name: Base-Catalog-Version
+      in: header
+      required: true
+      description: >-
+        The catalog_version of a status. Gives 412 if one of the request's names may have changed since that version,
+        and at the latest after about 30 s. It is optional for the creation of volumes, hosts and holds.
+      schema: {type: integer}
+    BaseStatusId:
+      name: Base-Status-Id
+      in: header
+      required: true
+      description: >-
+        The status_id of a status of the same controller. Gives 412 after 10 s, after another request that needs this
+        header, and after a restart.
+      schema: {type: integer}
   requestBodies:
     Empty: {required: true, content: {application/json: {schema: {type: object}}}}
     VolumeNames:
@@ -258,7 +294,8 @@ components:
     Error:
       description: >-
         400: invalid value or unknown field. 401: missing or wrong token. 404: no such name or path. 409: refused in
-        the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413: body over 1 MiB. 503: the catalog, or a shard that must confirm the change, is unavailable.
+        the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413: body over 1 MiB.
+        428: one of those headers is required. 503: the catalog, or a shard that must confirm the change, is unavailable.
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}

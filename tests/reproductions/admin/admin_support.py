@@ -22,8 +22,12 @@ def call_api(method, path, body=None, node_name="controller-0", timeout=60):
     connection = http.client.HTTPConnection("127.0.0.1", field.get_node(node_name)["admin_port"], timeout=timeout)
     try:
         headers = {"Authorization": f"Bearer {read_token()}", "Content-Type": "application/json"}
+        if method != "GET":
+            headers["Base-Catalog-Version"] = call_api("GET", "/v1/status", None, node_name)[1]["catalog_version"]
         connection.request(method, path, None if body is None else json.dumps(body), headers)
         response = connection.getresponse()
+        if response.status == 412:  # The base version expires every 30 s.
+            return call_api(method, path, body, node_name, timeout)
         return response.status, json.loads(response.read())
     finally:
         connection.close()

@@ -15,15 +15,15 @@ from clients_support import IS_CONTROL, harness, run_cluster, run_main
 TRIAL_COUNT = 60
 
 
-def repeat_request(port, token, stop_event):
+def repeat_request(port, cluster, headers, stop_event):
     while not stop_event.is_set():
         connection = http.client.HTTPConnection("127.0.0.1", port, timeout=15)
         try:
-            headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
             path = "/v1/hosts/db1/" + ("grant" if IS_CONTROL else "revoke")
             connection.request("POST", path, json.dumps({"volumes": ["data"]}), headers)
             if connection.getresponse().status == 200:
                 return
+            headers = cluster.make_api_headers(0)
         except (OSError, http.client.HTTPException):
             time.sleep(0.005)
         finally:
@@ -37,7 +37,7 @@ def detect_fault():
         for trial in range(TRIAL_COUNT):
             cluster.kill_nodes("controller-1")
             stop_event = threading.Event()
-            arguments = (cluster.get_node(1)["admin_port"], cluster.get_token(), stop_event)
+            arguments = (cluster.get_node(1)["admin_port"], cluster, cluster.make_api_headers(0), stop_event)
             thread = threading.Thread(target=repeat_request, args=arguments, daemon=True)
             thread.start()
             cluster.start_node("controller-1", check=False)

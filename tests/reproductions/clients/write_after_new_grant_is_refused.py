@@ -18,7 +18,7 @@ TRIAL_COUNT, BLOCK = 3, bytes(4096)
 
 
 def change_grant(cluster, controller, verb, volume_name):
-    headers = {"Authorization": f"Bearer {cluster.get_token()}", "Content-Type": "application/json"}
+    headers = cluster.make_api_headers(controller)
     url = f"{cluster.get_admin_url(controller)}/v1/hosts/db1/{verb}"
     body = json.dumps({"volumes": [volume_name]}).encode()
     harness.HTTP_OPENER.open(urllib.request.Request(url, body, headers), timeout=30).close()
