@@ -110,47 +110,43 @@ absl::flat_hash_map<std::string_view, const Volume*> index_volumes_by_name(const
     return volumes;
 }
 
-static_assert(kMaxAddressableVolumeId < kRevokedVolumeFlag);
-
-void mark_revoked_volumes(Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
-    std::vector<VolumeId>& ids = host.granted_volumes;
-    if (std::ranges::none_of(ids, is_revoked)) return;
-    for (VolumeId& id : ids) {
-        if (is_revoked(id)) id |= kRevokedVolumeFlag;
+void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
+    if (std::ranges::none_of(host.granted_volumes, is_revoked)) return;
+    for (const VolumeId id : host.granted_volumes) {
+        if (!is_revoked(id)) continue;
+        host.revoked_volumes.push_back(id);
+        host.nbd_writers.erase(id);
+        if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end())
+            entry->second.has_revoked_grant = true;
     }
-    std::ranges::sort(ids);
+    std::erase_if(host.granted_volumes, is_revoked);
+    std::ranges::sort(host.revoked_volumes);
 }
 
-// Requests under an ended grant are refused without its entry, and the next grant adds a new one. `new_grant` also
-// ends the earlier grants of its volumes whose revocation is unconfirmed.
-void remove_ended_grants(Catalog& catalog, const RecentGrant& new_grant) {
-    for (RecentGrant& grant : std::exchange(catalog.recent_grants, {})) {
-        const auto host = catalog.hosts.find(grant.host_name);
-        if (host == catalog.hosts.end()) {
-            if (!grant.host_name.empty()) continue;
-        } else if (!grant.volumes.empty()) {
-            std::erase_if(grant.volumes, [&, &ids = host->second.granted_volumes](VolumeId id) {
-                if (grant.host_name == new_grant.host_name && std::ranges::binary_search(new_grant.volumes, id))
-                    return true;
-                return !std::ranges::binary_search(ids, id) &&
-                       !std::ranges::binary_search(ids, id | kRevokedVolumeFlag);
-            });
-            if (grant.volumes.empty()) continue;
-        }
-        catalog.recent_grants.push_back(std::move(grant));
+// Call before `new_ids`, which is sorted, is added to the host's grants.
+void set_grant_versions(Host& host, const std::vector<VolumeId>& new_ids, uint64_t new_version) {
+    std::vector<VolumeId> previous_ids;
+    std::ranges::merge(host.granted_volumes, host.revoked_volumes, std::back_inserter(previous_ids));
+    std::vector<VolumeId> ids;
+    std::ranges::set_union(previous_ids, new_ids, std::back_inserter(ids));
+    std::map<VolumeId, uint64_t> versions;
+    uint64_t previous_version = 0;
+    for (const VolumeId id : ids) {
+        const uint64_t version = std::ranges::binary_search(new_ids, id) ? new_version : host.get_grant_version(id);
+        if (std::exchange(previous_version, version) != version) versions[id] = version;
     }
+    host.grant_versions = std::move(versions);
 }
 
-// The catalog's size bounds the volume ids in the list.
-void record_new_grants(Catalog& catalog, const std::string& host_name, const std::set<VolumeId>& ids) {
-    constexpr size_t kMaxRecentGrantCount = 2 * kMaxVolumeCount;
-    RecentGrant grant{catalog.version + 1, host_name};
-    std::ranges::set_difference(ids, catalog.hosts.at(host_name).granted_volumes, std::back_inserter(grant.volumes));
-    if (grant.volumes.empty()) return;
-    remove_ended_grants(catalog, grant);
-    catalog.recent_grants.push_back(std::move(grant));
-    if (catalog.recent_grants.size() > kMaxRecentGrantCount)
-        catalog.recent_grants = trim_recent_grants(catalog.recent_grants, SIZE_MAX, kMaxRecentGrantCount);
+void grant_volumes(const Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
+    std::vector<VolumeId> new_ids;
+    std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(new_ids));
+    const bool follows_revocation =
+        std::ranges::any_of(new_ids, [&](VolumeId id) { return catalog.volumes.at(id).has_revoked_grant; });
+    set_grant_versions(host, new_ids, follows_revocation ? catalog.version + 1 : 0);
+    std::erase_if(host.revoked_volumes, [&ids](VolumeId id) { return ids.contains(id); });
+    host.granted_volumes.insert(host.granted_volumes.end(), new_ids.begin(), new_ids.end());
+    std::ranges::sort(host.granted_volumes);
 }
 
 }  // namespace
@@ -221,7 +217,8 @@ Status delete_volume(Catalog& catalog, VolumeId id) {
         volume.set_hold_id_limit(catalog.next_hold_id);
         if (!catalog.is_kept_for_hold(volume)) volume.set_hold_id_limit(kNoHold);
     }
-    for (auto& [name, host] : catalog.hosts) mark_revoked_volumes(host, [id](VolumeId other) { return other == id; });
+    for (auto& [name, host] : catalog.hosts)
+        revoke_volumes(catalog, host, [id](VolumeId other) { return other == id; });
     return {};
 }
 
@@ -255,8 +252,8 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
 Status start_host_removal(Catalog& catalog, const std::string& name) {
     RETURN_IF_ERROR(get_host(catalog, name).status());
     Host& host = catalog.hosts.at(name);
-    mark_revoked_volumes(host, [](VolumeId) { return true; });
-    if (host.granted_volumes.empty()) catalog.hosts.erase(name);
+    revoke_volumes(catalog, host, [](VolumeId) { return true; });
+    if (host.revoked_volumes.empty()) catalog.hosts.erase(name);
     return {};
 }
 
@@ -264,7 +261,8 @@ Status finish_host_removal(Catalog& catalog, const std::string& name, const Host
     const auto entry = catalog.hosts.find(name);
     if (entry == catalog.hosts.end()) return {};
     const Host& host = entry->second;
-    if (!host.granted_volumes.empty() || host.nqn != expected_host.nqn || host.addresses != expected_host.addresses) {
+    if (!host.granted_volumes.empty() || !host.revoked_volumes.empty() || host.nqn != expected_host.nqn ||
+        host.addresses != expected_host.addresses) {
         return make_error(StatusCode::kFailedPrecondition,
                           "the grants of host {} were revoked, but another command has changed it since; check "
                           "`vdarray host list`, and repeat the removal",
@@ -278,14 +276,11 @@ void erase_confirmed_revocations(Catalog& catalog, const Catalog& enforced_catal
     for (auto& [name, host] : catalog.hosts) {
         const auto enforced_host = enforced_catalog.hosts.find(name);
         if (enforced_host == enforced_catalog.hosts.end()) continue;
-        const HostAccess access{.host_name = name, .recent_grants = catalog.recent_grants};
-        std::erase_if(host.granted_volumes, [&](VolumeId marked_id) {
-            const VolumeId id = marked_id & ~kRevokedVolumeFlag;
-            if (id == marked_id || !std::ranges::binary_search(enforced_host->second.granted_volumes, marked_id))
-                return false;
+        std::erase_if(host.revoked_volumes, [&, &current_host = host](VolumeId id) {
+            if (!std::ranges::binary_search(enforced_host->second.revoked_volumes, id)) return false;
             const auto volume = catalog.volumes.find(id);
-            return volume == catalog.volumes.end() ||
-                   (shards.contains(volume->second.shard) && !access.has_later_grant(id, enforced_catalog.version));
+            return volume == catalog.volumes.end() || (shards.contains(volume->second.shard) &&
+                                                       current_host.get_grant_version(id) <= enforced_catalog.version);
         });
     }
 }
@@ -302,14 +297,10 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
         ids.insert(entry->second->id);
     }
     if (!is_granted) {
-        mark_revoked_volumes(host, [&ids](VolumeId id) { return ids.contains(id); });
+        revoke_volumes(catalog, host, [&ids](VolumeId id) { return ids.contains(id); });
         return {};
     }
-    record_new_grants(catalog, host_name, ids);
-    std::vector<VolumeId>& grants = host.granted_volumes;
-    std::erase_if(grants, [&ids](VolumeId id) { return ids.contains(id & ~kRevokedVolumeFlag); });
-    grants.insert(grants.end(), ids.begin(), ids.end());
-    std::ranges::sort(grants);
+    grant_volumes(catalog, host, ids);
     return check_catalog_size(catalog);
 }
 
@@ -346,6 +337,12 @@ Status record_name_changes(Catalog& catalog, const ChangeScope& scope, std::opti
         }
         *entry = {hash, catalog.version + 1};
     }
+    if (base_version > catalog.version) {
+        return make_error(StatusCode::kAborted,
+                          "the request is based on catalog version {}, but the current version is {}; nothing was "
+                          "changed, so repeat it with the catalog_version of /v1/status",
+                          *base_version, catalog.version);
+    }
     if (!base_version || *base_version >= required_version) return {};
     return make_error(StatusCode::kAborted,
                       "the request is based on catalog version {}, and version {} may conflict with it; "
@@ -364,9 +361,11 @@ std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<s
 
 std::set<ShardId> list_host_shards(const Catalog& catalog, const Host& host) {
     std::set<ShardId> shards;
-    for (const VolumeId id : host.granted_volumes) {
-        const auto volume = catalog.volumes.find(id & ~kRevokedVolumeFlag);
-        if (volume != catalog.volumes.end()) shards.insert(volume->second.shard);
+    for (const std::vector<VolumeId>* ids : {&host.granted_volumes, &host.revoked_volumes}) {
+        for (const VolumeId id : *ids) {
+            const auto volume = catalog.volumes.find(id);
+            if (volume != catalog.volumes.end()) shards.insert(volume->second.shard);
+        }
     }
     return shards;
 }

@@ -13,7 +13,7 @@ namespace vdarray {
 constexpr uint64_t kMaxVolumeSize = kMaxAddressableVolumeSize;
 constexpr size_t kMaxHostCount = 1024;
 constexpr size_t kMaxHostAddressCount = 16;
-// New volumes, hosts and grants leave the rest of the catalog's 2 MiB to holds, drives and NBD generations.
+// New volumes, hosts and grants leave the rest of the catalog's 2 MiB to holds, drives and NBD clients.
 constexpr size_t kMaxProvisionedCatalogSize = 1920 * kKiB;
 
 // These give kNotFound, with the fix.

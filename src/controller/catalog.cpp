@@ -3,7 +3,6 @@
 #include <isa-l/crc64.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "common/bytes.h"
 #include "common/unix_time.h"
@@ -14,6 +13,8 @@ namespace {
 
 // The key of Volume::client_generations that stores the hold id limit. It is not a valid client id.
 constexpr const char* kHoldIdLimitKey = "";
+
+constexpr std::string_view kReadOnlyErrorPrefix = "the catalog is read-only: ";
 
 // A catalog of version 1 has no header, and starts with its array id, which is never 0.
 struct CatalogHeader {
@@ -37,11 +38,20 @@ HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const st
     if (entry == catalog.hosts.end() || !is_matching_host(*entry))
         entry = std::ranges::find_if(catalog.hosts, is_matching_host);
     if (entry == catalog.hosts.end()) return {.is_unrestricted = key.is_loopback};
-    return {entry->second.granted_volumes, false, entry->first, catalog.recent_grants};
+    return {entry->second.granted_volumes, false, entry->first, &entry->second};
 }
 
-auto find_first_later_grant(auto& grants, uint64_t catalog_version) {
-    return std::ranges::upper_bound(grants, catalog_version, {}, &RecentGrant::catalog_version);
+// Format version 3 stores an unconfirmed revocation among the grants, with bit 31 set in its volume id.
+void convert_flagged_revocations(Catalog& catalog) {
+    constexpr VolumeId kFlag = VolumeId{1} << 31;
+    for (auto& [name, host] : catalog.hosts) {
+        for (const VolumeId id : std::exchange(host.granted_volumes, {}))
+            ((id & kFlag) != 0 ? host.revoked_volumes : host.granted_volumes).push_back(id & ~kFlag);
+        for (const VolumeId id : host.revoked_volumes) {
+            if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end())
+                entry->second.has_revoked_grant = true;
+        }
+    }
 }
 
 bool is_topology_well_formed(const Topology& topology, size_t shard_count) {
@@ -87,31 +97,18 @@ std::string get_bucket_location(const Config& config) {
     return fmt::format("{}/{}", config.object_store.endpoint, config.object_store.bucket);
 }
 
-std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants, size_t max_size, size_t max_count) {
-    const size_t empty_entry_size = encode(RecentGrant{}).size();
-    std::vector<RecentGrant> kept_grants;
-    size_t size = 0;
-    for (const RecentGrant& grant : std::views::reverse(grants)) {
-        RecentGrant& kept_grant = kept_grants.emplace_back(RecentGrant{grant.catalog_version});
-        size += empty_entry_size + grant.host_name.size();
-        if (size > max_size || kept_grants.size() > max_count) break;
-        kept_grant.host_name = grant.host_name;
-        const size_t volumes_size = grant.volumes.size() * sizeof(VolumeId);
-        if (size + volumes_size > max_size) continue;
-        size += volumes_size;
-        kept_grant.volumes = grant.volumes;
-    }
-    std::ranges::reverse(kept_grants);
-    return kept_grants;
+Status make_read_only_catalog_error(std::string_view cause) {
+    return make_error(StatusCode::kUnavailable, "{}{}", kReadOnlyErrorPrefix, cause);
 }
 
-Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size) {
+bool is_read_only_catalog_error(const Status& status) {
+    return absl::IsUnavailable(status) && get_message(status).starts_with(kReadOnlyErrorPrefix);
+}
+
+Bytes encode_catalog(const Catalog& catalog) {
     Bytes bytes;
     Encoder encoder(bytes);
-    Catalog stored = catalog;
-    stored.recent_grants =
-        trim_recent_grants(catalog.recent_grants, kMaxStoredGrantsSize + extra_grants_size, SIZE_MAX);
-    encoder(CatalogHeader{}, stored);
+    encoder(CatalogHeader{}, catalog);
     return bytes;
 }
 
@@ -123,6 +120,7 @@ Result<Catalog> decode_catalog(ByteSpan bytes) {
                                   : decode<Catalog>(bytes.subspan(CatalogHeader::kEncodedSize), header->format_version);
     RETURN_IF_ERROR(catalog.status());
     RETURN_IF_ERROR(validate_catalog(*catalog));
+    if (header->zero == 0 && header->format_version < kSinceVersion4.version) convert_flagged_revocations(*catalog);
     return catalog;
 }
 
@@ -141,28 +139,13 @@ bool HostAccess::is_volume_visible(VolumeId id) const {
     return is_unrestricted || std::ranges::binary_search(granted_volumes, id);
 }
 
-bool HostAccess::has_later_grant(VolumeId id, uint64_t catalog_version) const {
-    return std::any_of(find_first_later_grant(recent_grants, catalog_version), recent_grants.end(),
-                       [&](const RecentGrant& grant) {
-                           return (grant.host_name.empty() || grant.host_name == host_name) &&
-                                  (grant.volumes.empty() || std::ranges::binary_search(grant.volumes, id));
-                       });
+uint64_t Host::get_grant_version(VolumeId id) const {
+    const auto next_entry = grant_versions.upper_bound(id);
+    return next_entry == grant_versions.begin() ? 0 : std::prev(next_entry)->second;
 }
 
 bool HostAccess::is_volume_visible_since(VolumeId id, uint64_t catalog_version) const {
-    return is_unrestricted || (is_volume_visible(id) && !has_later_grant(id, catalog_version));
-}
-
-size_t Catalog::compute_later_grants_size(uint64_t catalog_version) const {
-    size_t size = 0;
-    for (auto grant = find_first_later_grant(recent_grants, catalog_version); grant != recent_grants.end(); ++grant)
-        size += encode(*grant).size();
-    return size;
-}
-
-void Catalog::restore_recent_grants(const Catalog& previous) {
-    recent_grants.erase(recent_grants.begin(), find_first_later_grant(recent_grants, previous.version));
-    recent_grants.insert(recent_grants.begin(), previous.recent_grants.begin(), previous.recent_grants.end());
+    return is_unrestricted || (is_volume_visible(id) && host->get_grant_version(id) <= catalog_version);
 }
 
 HoldId Volume::get_hold_id_limit() const {

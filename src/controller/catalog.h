@@ -14,7 +14,6 @@
 namespace vdarray {
 
 constexpr size_t kMaxVolumeCount = 8192;
-constexpr size_t kMaxStoredGrantsSize = kMaxVolumeCount * sizeof(VolumeId) + 8 * kKiB;
 
 struct Volume {
     VolumeId id = 0;
@@ -27,12 +26,13 @@ struct Volume {
     // The leader commits a drop-volume record for a marked volume, then removes the entry.
     bool is_deleting = false;
     std::map<std::string, uint64_t> client_generations;  // Highest generation opened by each NBD client id.
+    bool has_revoked_grant = false;  // A host has lost a grant of it, so its later grants need a version.
 
     // Holds with a lower id were created before the deletion of this volume. kNoHold if none was pending then.
     HoldId get_hold_id_limit() const;
     void set_hold_id_limit(HoldId limit);
     VDARRAY_TAGGED_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
-                          client_generations)
+                          client_generations, kSinceVersion4, has_revoked_grant)
 };
 
 struct DeletedVolume {
@@ -42,31 +42,51 @@ struct DeletedVolume {
     VDARRAY_FIELDS(id, shard)
 };
 
-// A revoked volume stays in Host::granted_volumes, with this bit set in its id, until its shard has confirmed the
-// revocation. So a revocation never needs space in the catalog.
-constexpr VolumeId kRevokedVolumeFlag = VolumeId{1} << 31;
+// The connection of an exclusive host that may write to a volume. See frontend/nbd/writer_fence.h.
+struct NbdWriter {
+    uint64_t open_version = 0;  // The catalog version that its handshake read.
+    uint64_t association = 0;
+
+    VDARRAY_FIELDS(open_version, association)
+};
 
 struct Host {
     std::string nqn;                        // Identifies the host to NVMe/TCP.
     std::vector<std::string> addresses;     // IP addresses that identify the host to NBD.
     std::vector<VolumeId> granted_volumes;  // Sorted.
+    std::vector<VolumeId> revoked_volumes;  // Sorted. Their shards have not confirmed the revocation.
+    // Run-length encoded: an entry applies to the granted and revoked volumes from its key up to the next key.
+    std::map<VolumeId, uint64_t> grant_versions;
+    bool allows_multi_conn =
+        false;  // Otherwise the host is exclusive: one NBD connection at a time writes to a volume.
+    std::map<VolumeId, NbdWriter> nbd_writers;
 
-    VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes)
+    // For a granted or revoked volume, the catalog version in which its last grant began. It can be 0 if no revocation
+    // preceded that grant.
+    uint64_t get_grant_version(VolumeId id) const;
+    VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes, kSinceVersion4, revoked_volumes, grant_versions,
+                          allows_multi_conn, nbd_writers)
 };
 
-// One update's new grants to a host. After trim_recent_grants, an empty `volumes` stands for all volumes, and an empty
-// `host_name` for all hosts.
-struct RecentGrant {
+// The connections from one address to one export that have not ended with NBD_CMD_DISC. See controller/nbd_sessions.h.
+struct NbdSession {
+    std::string address;
+    std::string host_name;  // Empty for a loopback address.
+    VolumeId volume = 0;
+    uint64_t catalog_version = 0;  // Identifies the grant: `volume` was visible to `address` in this version.
+    uint64_t connection_count = 0;
+
+    VDARRAY_TAGGED_FIELDS(address, host_name, volume, catalog_version, connection_count)
+};
+
+// An element of a list that only format version 3 has. Decoding skips it.
+struct Version3Grant {
     uint64_t catalog_version = 0;
     std::string host_name;
-    std::vector<VolumeId> volumes;  // Sorted.
+    std::vector<VolumeId> volumes;
 
     VDARRAY_FIELDS(catalog_version, host_name, volumes)
 };
-
-// Reduces the encoded size of `grants` to about `max_size`. The result still covers every grant, at the same or a later
-// version.
-std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants, size_t max_size, size_t max_count);
 
 struct NameChange {
     uint64_t name_hash = 0;
@@ -101,11 +121,9 @@ struct HostAccess {
     std::span<const VolumeId> granted_volumes;
     bool is_unrestricted = false;
     std::string_view host_name;
-    std::span<const RecentGrant> recent_grants;  // Of all hosts.
+    const Host* host = nullptr;  // Null if `host_name` is empty.
 
     bool is_volume_visible(VolumeId id) const;
-    // True if a grant of the volume can have begun after `catalog_version`.
-    bool has_later_grant(VolumeId id, uint64_t catalog_version) const;
     // For a volume that was visible in `catalog_version`: false if it has been revoked since, even if it is granted
     // again.
     bool is_volume_visible_since(VolumeId id, uint64_t catalog_version) const;
@@ -157,7 +175,7 @@ struct Catalog {
     // The last admin changes of volume, host and hold names. It has all that are later than `min_base_version`.
     std::array<NameChange, 32> name_changes{};
     uint64_t min_base_version = 0;
-    std::vector<RecentGrant> recent_grants;  // Oldest first. The stored form has fewer than the controllers exchange.
+    std::map<std::string, std::vector<NbdSession>> nbd_sessions;  // By export name, without a client id or generation.
 
     // The NVMe serial number, and the first half of each namespace's NGUID.
     ArrayId get_host_visible_id() const {
@@ -167,10 +185,6 @@ struct Catalog {
 
     // The ancestors that have the same host-visible identifiers.
     std::vector<ArrayId> list_conflicting_arrays() const;
-    // Returns the encoded size of the recent grants after `catalog_version`.
-    size_t compute_later_grants_size(uint64_t catalog_version) const;
-    // Takes the recent grants that the stored form omits from `previous`, this or an earlier version.
-    void restore_recent_grants(const Catalog& previous);
     // True if `volume` is deleted, and must not be dropped yet because a pending hold includes it.
     bool is_kept_for_hold(const Volume& volume) const;
     // These omit volumes that are being deleted.
@@ -185,15 +199,18 @@ struct Catalog {
     VDARRAY_TAGGED_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
                           must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
                           creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes,
-                          min_base_version, recent_grants)
+                          min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.
 std::string get_bucket_location(const Config& config);
 
-// The stored form, which has a format version. It has kMaxStoredGrantsSize of the recent grants, plus
-// `extra_grants_size`.
-Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size = 0);
+// The kUnavailable of an update while the catalog can be read, but too many of its drives have failed to change it.
+Status make_read_only_catalog_error(std::string_view cause);
+bool is_read_only_catalog_error(const Status& status);
+
+// The stored form, which has a format version.
+Bytes encode_catalog(const Catalog& catalog);
 Result<Catalog> decode_catalog(ByteSpan bytes);
 
 }  // namespace vdarray

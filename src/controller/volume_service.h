@@ -18,14 +18,15 @@ enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kE
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
     uint64_t host = 0;          // Hash of the host NQN or NBD client id. 0: anonymous, never held.
-    uint64_t association = 0;   // Unique per NVMe association or NBD client generation, across both controllers.
+    uint64_t association = 0;   // Unique per NVMe association, exclusive NBD connection or NBD client generation.
     uint64_t proof_token = 0;   // See IoStatus::kNeedsProof.
     bool is_multipath = false;  // The host sends its requests to whichever controller owns the shard.
     // Unless 0, the write gets kNeedsProof if the owner has refused any since it reported this
     // IoResult::refusal_version.
     uint64_t expected_refusal_version = 0;
+    uint64_t exclusive_host = 0;  // Hash of the name of an exclusive NBD host, or 0. Equals `host` without a client id.
 
-    VDARRAY_FIELDS(host, association, proof_token, is_multipath, expected_refusal_version)
+    VDARRAY_FIELDS(host, association, proof_token, is_multipath, expected_refusal_version, exclusive_host)
 };
 
 using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.

@@ -42,7 +42,6 @@ void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
         catalog.next_hold_id += id_gap;
     }
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
-    if (snapshot_ && snapshot_->version <= catalog.version) catalog.restore_recent_grants(*snapshot_);
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
                                       static_cast<ShardLog::Listener&>(*this));
@@ -233,7 +232,6 @@ Task<Result<ReadCatalog::Reply>> CatalogService::serve(ReadCatalog request) {
         read_as_leader(request.view, request.should_lock), 2 * config_.array.failure_timeout);
     if (!lock_id) co_return make_timeout_error();
     CO_RETURN_IF_ERROR(lock_id->status());
-    follower_version_ = request.known_version;
     ReadCatalog::Reply reply{.lock_id = **lock_id};
     if (snapshot_->version != request.known_version) reply.catalog = *snapshot_;
     co_return reply;
@@ -254,7 +252,7 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
     const uint64_t version = request.catalog->version;
     if (version != snapshot_->version + 1) co_return make_role_error();
     if (const std::string stall = log_->describe_stall(); !stall.empty()) {
-        co_return make_error(StatusCode::kUnavailable, "{}", stall);
+        co_return make_read_only_catalog_error(stall);
     }
     Bytes state = encode_catalog(*request.catalog);
     // A conversion from an older format can leave the catalog above the limit.
@@ -262,10 +260,6 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
         co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
                              state.size(), kMaxCatalogSize);
     }
-    // A follower that takes over must refuse its waiting requests unless it learns of every grant that it has missed.
-    const size_t free_size = kMaxCatalogSize - std::min(state.size() + kMaxStoredGrantsSize + kKiB, kMaxCatalogSize);
-    if (const size_t size = request.catalog->compute_later_grants_size(follower_version_); size > kMaxStoredGrantsSize)
-        state = encode_catalog(*request.catalog, std::min(size - kMaxStoredGrantsSize, free_size));
     commits_.spawn(commit_catalog(*std::move(request.catalog), std::move(state)));
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
     if (request.view != view_) co_return make_role_error();

@@ -87,7 +87,6 @@ private:
     AppendBatcher batcher_;
     Epoch view_;  // Zero without a role.
     CatalogSnapshot snapshot_;
-    uint64_t follower_version_ = 0;        // The follower has at least this catalog version.
     uint64_t lock_id_ = 0;                 // Of the last holder of the update lock.
     Timer lock_timer_{runtime_.executor};  // Pending while that holder may still start a commit.
     std::deque<Promise<Result<CatalogSnapshot>>> pending_reads_;

@@ -83,7 +83,7 @@ private:
         arrivals_[index] = {find_visible_volume(get_command(index).namespace_id) != nullptr};
     }
 
-    // A command can wait here for longer than the catalog lists a new grant.
+    // A command can wait here across a revocation and the next grant.
     void mark_revoked_commands(const Catalog& next_catalog) {
         if (!has_active_commands()) return;
         const HostAccess access = next_catalog.resolve_host_access(host_);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace vdarray {
 namespace {
 
@@ -75,6 +77,7 @@ TEST_F(CatalogEditsTest, ARecreatedVolumeHasANewIdAndNoGrants) {
         EXPECT_FALSE(catalog.resolve_host_access({"192.0.2.5", kNqn}).is_volume_visible(id));
     erase_confirmed_revocations(catalog, Catalog(catalog), {catalog.volumes[old_id].shard});
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre());
+    EXPECT_THAT(catalog.hosts["db"].revoked_volumes, ElementsAre());
 }
 
 TEST_F(CatalogEditsTest, HostIdentitiesAreValidNormalizedAndUnique) {
@@ -117,7 +120,7 @@ TEST_F(CatalogEditsTest, OnlyAnInterruptedGrantInvalidatesEarlierRequests) {
     EXPECT_FALSE(is_visible_since(1));
     EXPECT_TRUE(is_visible_since(catalog.version));
     for (int index = 0; index < 5000; ++index) change_grant("backup", "data", index % 2 == 1);
-    EXPECT_LT(encode_catalog(catalog).size(), 42 * kKiB);
+    EXPECT_LT(encode_catalog(catalog).size(), 2 * kKiB);
 }
 
 TEST_F(CatalogEditsTest, ManyLaterGrantsNeitherHideAnInterruptionNorInvalidateOtherRequests) {
@@ -141,61 +144,78 @@ TEST_F(CatalogEditsTest, ManyLaterGrantsNeitherHideAnInterruptionNorInvalidateOt
     for (const bool is_granted : {false, true}) change_grants("interrupted", {names[0]}, is_granted);
     for (const char* host : {"extended", "new-1", "new-2"}) change_grants(host, names, true);
     EXPECT_THAT(list_allowed_hosts(catalog), ElementsAre("extended", "idle"));
-    EXPECT_THAT(list_allowed_hosts(*decode_catalog(encode_catalog(catalog))), ElementsAre("idle"));
+    EXPECT_THAT(list_allowed_hosts(*decode_catalog(encode_catalog(catalog))), ElementsAre("extended", "idle"));
 
     for (size_t index = 0; index < 600; ++index) change_grants(std::string(63, 'a'), {names[index]}, true);
-    const Catalog previous = catalog;
     change_grants("new-3", names, true);
     Catalog stored = *decode_catalog(encode_catalog(catalog));
     EXPECT_EQ(encode_catalog(stored), encode_catalog(catalog));
-    EXPECT_THAT(list_allowed_hosts(stored), ElementsAre());
-    stored.restore_recent_grants(previous);
     EXPECT_THAT(list_allowed_hosts(stored), ElementsAre("extended", "idle"));
 }
 
-// Expected failure: see journal/valid-grant-refused-after-many-grants.md.
-TEST_F(CatalogEditsTest, ExpectedFailureRequestStaysValidAcrossOver16384Grants) {
-    create({"data"});
-    ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
-    ASSERT_EQ(add_host(catalog, "last", "nqn.2027-01.test:last", {}), Status());
-    ASSERT_EQ(set_grants(catalog, "db", {"data"}, true), Status());
-    const uint64_t request_version = ++catalog.version;
-    const VolumeId id = get("data").id;
-    for (size_t index = 0; index < 16384; ++index) {  // set_grants would take quadratic time.
-        const std::string name = fmt::format("host-{}", index);
-        catalog.hosts[name].granted_volumes = {id};
-        catalog.recent_grants.push_back({++catalog.version, name, {id}});
-    }
-    const auto is_request_valid = [&] {
-        return catalog.resolve_host_access({"192.0.2.5", kNqn}).is_volume_visible_since(id, request_version);
-    };
-    ASSERT_TRUE(is_request_valid());
-    ASSERT_EQ(set_grants(catalog, "last", {"data"}, true), Status());
-    EXPECT_FALSE(is_request_valid()) << "the bug is fixed: expect true, and remove the known issue";
-}
-
-// Expected failure, likewise.
-TEST_F(CatalogEditsTest, ExpectedFailureRequestStaysValidAcrossATakeoverAfterMissedGrantsInAFullCatalog) {
-    std::vector<std::string> names(6000);
+TEST_F(CatalogEditsTest, RequestStaysValidAcrossOver16384Grants) {
+    std::vector<std::string> names(130);
     for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("volume-{}", index);
     create(names);
     ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
-    ASSERT_EQ(add_host(catalog, "other", "nqn.2027-01.test:other", {}), Status());
     ASSERT_EQ(set_grants(catalog, "db", {names[0]}, true), Status());
-    ++catalog.version;
-    const Catalog previous = catalog;
-    for (const char* host : {"db", "other"}) {
-        ASSERT_EQ(set_grants(catalog, host, names, true), Status());
-        ++catalog.version;
+    const uint64_t request_version = ++catalog.version;
+    for (const std::string& host_name : names) {
+        ASSERT_EQ(add_host(catalog, host_name, "nqn.2027-01.test:" + host_name, {}), Status());
+        for (const std::string& name : names) {
+            ASSERT_EQ(set_grants(catalog, host_name, {name}, true), Status());
+            ++catalog.version;
+        }
     }
-    const auto is_request_valid = [&](size_t free_size) {
-        Catalog stored = *decode_catalog(encode_catalog(catalog, free_size));
-        stored.restore_recent_grants(previous);
-        const HostAccess access = stored.resolve_host_access({"192.0.2.5", kNqn});
-        return access.is_volume_visible_since(get(names[0]).id, previous.version);
-    };
-    ASSERT_TRUE(is_request_valid(kMiB));
-    EXPECT_FALSE(is_request_valid(0)) << "the bug is fixed: expect true, and remove the known issue";
+    const Catalog stored = *decode_catalog(encode_catalog(catalog));
+    EXPECT_TRUE(stored.resolve_host_access({"192.0.2.5", kNqn}).is_volume_visible_since(1, request_version));
+}
+
+TEST_F(CatalogEditsTest, StoredGrantVersionsInvalidateExactlyTheRequestsOfEndedGrants) {
+    const std::vector<std::string> names = {"a", "b", "c", "d", "e", "f"};
+    create(names);
+    std::mt19937 random(1);
+    std::map<std::pair<VolumeId, uint64_t>, bool> expected_validities;  // By a request's volume and catalog version.
+    for (int step_index = 0; step_index < 500; ++step_index) {
+        add_host(catalog, "db", kNqn, {}).IgnoreError();
+        std::vector<std::string> selected_names;
+        std::ranges::sample(names, std::back_inserter(selected_names), 1 + random() % 3, random);
+        ASSERT_EQ(set_grants(catalog, "db", selected_names, random() % 3 != 0), Status());
+        ++catalog.version;
+        if (random() % 4 == 0) erase_confirmed_revocations(catalog, Catalog(catalog), {0, 1, 2, 3});
+        if (random() % 40 == 0) {
+            ASSERT_EQ(start_host_removal(catalog, "db"), Status());
+            catalog.hosts.erase("db");
+        }
+        catalog = *decode_catalog(encode_catalog(catalog));
+        const HostAccess access = catalog.resolve_host_access({"192.0.2.5", kNqn});
+        for (const VolumeId id : access.granted_volumes) expected_validities[{id, catalog.version}] = true;
+        for (auto& [request, is_valid] : expected_validities) {
+            is_valid &= access.is_volume_visible(request.first);
+            ASSERT_EQ(access.is_volume_visible_since(request.first, request.second), is_valid) << step_index;
+        }
+    }
+}
+
+TEST_F(CatalogEditsTest, FullCatalogOfVersion3OpensRevokesAndDeletesWithinItsSize) {
+    std::vector<std::string> names(1000);
+    for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("volume-{}", index);
+    create(names);
+    Host stored_host;
+    for (const auto& [id, volume] : catalog.volumes) stored_host.granted_volumes.push_back(id);
+    stored_host.granted_volumes.back() |= VolumeId{1} << 31;
+    for (size_t index = 0; index < 505; ++index) catalog.hosts[fmt::format("host-{}", index)] = stored_host;
+    Bytes stored = {0, 0, 0, 0, 0, 0, 0, 0, 3};
+    Encoder(stored, 3)(catalog);
+    ASSERT_GT(stored.size(), kMaxProvisionedCatalogSize);
+
+    catalog = decode_catalog(stored).value();
+    EXPECT_EQ(catalog.hosts["host-0"].granted_volumes.size(), 999);
+    EXPECT_THAT(catalog.hosts["host-0"].revoked_volumes, ElementsAre(1000));
+    EXPECT_TRUE(get(names.back()).has_revoked_grant);
+    ASSERT_EQ(set_grants(catalog, "host-0", names, false), Status());
+    for (VolumeId id = 1; id <= 40; ++id) ASSERT_EQ(delete_volume(catalog, id), Status());
+    EXPECT_LE(encode_catalog(catalog).size(), stored.size());
 }
 
 TEST_F(CatalogEditsTest, AConfirmationCoversOnlyItsShardsAndNoLaterRevocation) {
@@ -232,7 +252,6 @@ TEST_F(CatalogEditsTest, ARequestConflictsOnlyWithLaterChangesOfItsNamesOrOfForg
     EXPECT_EQ(change_names({"busy", "busy"}, catalog.version), StatusCode::kOk);
 }
 
-// The controllers exchange all recent grants in one message, whose size is limited.
 TEST_F(CatalogEditsTest, GrantsAfterUnconfirmedRevocationsDoNotGrowTheCatalog) {
     create({"kept", "repeated"});
     ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
@@ -249,7 +268,6 @@ TEST_F(CatalogEditsTest, GrantsAfterUnconfirmedRevocationsDoNotGrowTheCatalog) {
     }
     EXPECT_EQ(sizes.size(), 1);
     const HostAccess access = catalog.resolve_host_access({"192.0.2.5", kNqn});
-    EXPECT_FALSE(access.is_volume_visible_since(get("kept").id, 0));
     EXPECT_TRUE(access.is_volume_visible_since(get("kept").id, 1));
     EXPECT_FALSE(access.is_volume_visible_since(get("repeated").id, catalog.version - 1));
     EXPECT_TRUE(access.is_volume_visible_since(get("repeated").id, catalog.version));
