@@ -5,7 +5,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_L
   message(FATAL_ERROR "g++ ${CMAKE_CXX_COMPILER_VERSION} miscompiles coroutines. Use clang++-19: cmake --preset release")
 endif()
 
-option(VDARRAY_RULE_MUTATIONS "Let tests disable safety rules. Never enable this in a deployed build." OFF)
+option(VDARRAY_MUTATION_TESTS "Build the test programs that can disable safety rules" OFF)
 set(VDARRAY_SANITIZERS "" CACHE STRING "Value of -fsanitize=")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -14,7 +14,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
-add_compile_definitions(VDARRAY_VERSION="${PROJECT_VERSION}" $<$<BOOL:${VDARRAY_RULE_MUTATIONS}>:VDARRAY_RULE_MUTATIONS>)
+add_compile_definitions(VDARRAY_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=lld-19)
 if(VDARRAY_SANITIZERS)
   add_compile_options(-fsanitize=${VDARRAY_SANITIZERS} -fno-sanitize-recover=all)
@@ -26,12 +26,14 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/assets.cmake)
+include(cmake/precompiled_headers.cmake)
 
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS src/*.cpp)
 list(FILTER library_sources EXCLUDE REGEX "/src/cli/main\\.cpp$")
 add_library(vdarray_library STATIC ${library_sources} ${assets_source})
 target_include_directories(vdarray_library PUBLIC src)
 target_link_libraries(vdarray_library PUBLIC vdarray_dependencies)
+target_precompile_headers(vdarray_library PRIVATE ${precompiled_headers})
 
 add_executable(vdarray src/cli/main.cpp)
 target_link_libraries(vdarray PRIVATE vdarray_library)

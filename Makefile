@@ -1,7 +1,7 @@
 # Entry points. Each installs the Debian packages that it lacks; INSTALL_PACKAGES=: skips that.
 INSTALL_PACKAGES ?= scripts/install_packages.sh
 JOBS ?= $(shell scripts/count_jobs.sh 1 1200)
-ARRAY_JOBS ?= $(shell scripts/count_jobs.sh 4 6000)
+ARRAY_JOBS ?= $(shell scripts/count_jobs.sh 2 6000)
 FUZZ_SECONDS ?= 600
 DEMO_DIRECTORY ?= build/demo
 SCENARIOS ?= reference
@@ -12,15 +12,18 @@ SEED_COUNT ?= 100000
 PYTHON = /usr/bin/python3
 VDARRAY = build/release/vdarray
 RELEASE_0_1_DIRECTORY = build/vdarray-0.1.0
+RELEASE_0_1_BINARY = $(if $(wildcard .git),$(RELEASE_0_1_DIRECTORY)/$(VDARRAY))
 CXX_SOURCES = $(shell find src tests -name '*.h' -o -name '*.cpp')
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir
+PYTEST = $(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) --dist=loadscope --durations=20
 
 # $(call build_preset,PRESET,TARGET)
 build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build build/$(1) --parallel $(JOBS) --target $(2)
 
 .NOTPARALLEL:
 .PHONY: build run bench simulate package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	test-fuzz fuzz format docs clean benchmark-test ledger-test installation-test check-promises test-reproductions
+	test-fuzz fuzz format docs clean benchmark-test ledger-test installation-test check-promises test-reproductions \
+	test-arrays
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -39,7 +42,8 @@ package: build
 	@$(INSTALL_PACKAGES) package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: test-release test-cluster test-reproductions test-mutations test-sanitizers test-fuzz
+# Each stage uses all CPUs. They run in series, because compilers would disturb the timing of the arrays.
+test: test-release test-arrays test-sanitizers test-fuzz
 
 test-packages:
 	@$(INSTALL_PACKAGES) build run package test
@@ -48,11 +52,14 @@ test-release: test-packages
 	$(call build_preset,release,all)
 	$(CTEST) build/release
 
-test-cluster: test-packages build
-	$(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) $(PYTEST_ARGS)
+test-arrays: test-packages build $(RELEASE_0_1_BINARY)
+	$(PYTEST) tests/cluster tests/promises tests/reproductions $(PYTEST_ARGS)
 
-test-reproductions: test-packages build $(if $(wildcard .git),$(RELEASE_0_1_DIRECTORY)/$(VDARRAY))
-	$(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) tests/reproductions $(PYTEST_ARGS)
+test-cluster: test-packages build
+	$(PYTEST) $(PYTEST_ARGS)
+
+test-reproductions: test-packages build $(RELEASE_0_1_BINARY)
+	$(PYTEST) tests/reproductions $(PYTEST_ARGS)
 
 # The upgrade tests start from release 0.1.0, which is built from the repository's history.
 $(RELEASE_0_1_DIRECTORY)/$(VDARRAY):
@@ -82,8 +89,8 @@ simulate: test-packages
 	build/release/vdarray_simulator --seed $(SEED) --count $(SEED_COUNT) --jobs $(JOBS)
 
 test-mutations: test-packages
-	$(call build_preset,mutations,mutation_tests)
-	$(CTEST) build/mutations --label-regex mutation
+	$(call build_preset,release,all)
+	$(CTEST) build/release --label-regex mutation
 
 test-sanitizers: test-packages
 	$(call build_preset,asan,unit_tests)
@@ -103,8 +110,8 @@ lint:
 	$(PYTHON) -m mypy $(wildcard scripts/*.py benchmarks/*.py model/*.py)
 	$(PYTHON) scripts/check_include_order.py
 	$(PYTHON) scripts/check_unique_types.py
-	cmake --preset release >/dev/null
-	run-clang-tidy-19 -quiet -j $(JOBS) -p build/release >build/clang-tidy.log 2>&1 || \
+	cmake --preset lint >/dev/null
+	run-clang-tidy-19 -quiet -j $(JOBS) -p build/lint >build/clang-tidy.log 2>&1 || \
 		{ grep -A 3 'error:' build/clang-tidy.log; exit 1; }
 
 format:
