@@ -103,20 +103,21 @@ hidden byte slot_index, sequence_index, record_index, epoch_index, slots, last_s
 #include "takeover.pml"
 #include "service.pml"
 #include "properties.pml"
+#include "symmetry.pml"
 
 /* The requests of one owner to one drive. */
 proctype Link(byte epoch; byte slot) {
 end:
     do
-    :: d_step { owner.phase == FENCING && owner.reported_members[slot] == VACANT && ACCEPTS(slot, epoch) -> fence_drive() }
-    :: d_step { owner.phase == REPAIRING && IS_MEMBER(slot, latest) && ACCEPTS(slot, epoch) -> repair_drive() }
-    :: d_step { CAN_STORE_ROOT -> store_root() }
-    :: d_step { CAN_APPEND(1) -> append_record(1) }
+    :: d_step { owner.phase == FENCING && owner.reported_members[slot] == VACANT && ACCEPTS(slot, epoch) -> fence_drive(); sort_slots() }
+    :: d_step { owner.phase == REPAIRING && IS_MEMBER(slot, latest) && ACCEPTS(slot, epoch) -> repair_drive(); sort_slots() }
+    :: d_step { CAN_STORE_ROOT -> store_root(); sort_slots() }
+    :: d_step { CAN_APPEND(1) -> append_record(1); sort_slots() }
 #if SEQUENCES > 1
-    :: d_step { CAN_APPEND(2) -> append_record(2) }
+    :: d_step { CAN_APPEND(2) -> append_record(2); sort_slots() }
 #endif
-    :: d_step { CAN_UPDATE_ROOT && drive.member != committed.members[slot] -> advance_replacement() }
-    :: d_step { CAN_UPDATE_ROOT && drive.member != committed.members[slot] && committed.members[slot] != VACANT -> readmit_drive() }
+    :: d_step { CAN_UPDATE_ROOT && drive.member != committed.members[slot] -> advance_replacement(); sort_slots() }
+    :: d_step { CAN_UPDATE_ROOT && drive.member != committed.members[slot] && committed.members[slot] != VACANT -> readmit_drive(); sort_slots() }
     od
 }
 
@@ -124,8 +125,8 @@ end:
 proctype Decisions(byte epoch) {
 end:
     do
-    :: d_step { owner.phase == FENCING && owner.reported_root != 0 -> plan_recovery() }
-    :: d_step { CAN_UPDATE_ROOT && committed.flushed_sequence < owner.commit_sequence -> start_checkpoint() }
+    :: d_step { owner.phase == FENCING && owner.reported_root != 0 -> plan_recovery(); sort_slots() }
+    :: d_step { CAN_UPDATE_ROOT && committed.flushed_sequence < owner.commit_sequence -> start_checkpoint(); sort_slots() }
     od
 }
 
@@ -141,28 +142,26 @@ inline lose_device(initial_root) {
     drive.records = 0
 }
 
-/* The initial members are symmetric, and so are the initial vacancies, so each kind restarts for the first time in
- * ascending order. Blank devices may exceed the failure budget, unless there is also an old one. An old device is a
- * copy from when the array was created. */
-#define CAN_RESTART (restart_count < MAX_RESTARTS && \
-                     (slot == 0 || slot == INITIAL_MEMBER_COUNT || drives[slot - 1].member != FIRST_MEMBER))
+/* Blank devices may exceed the failure budget, unless there is also an old one. An old device is a copy from when the
+ * array was created. */
+#define CAN_RESTART (restart_count < MAX_RESTARTS && IS_NEXT_TO_RESTART)
 #define IS_WITHIN_BUDGET (COUNT(lost_slots | BIT(slot)) <= FAILURE_BUDGET)
 
 proctype Faults(byte slot) {
 end:
     do
-    :: d_step { CAN_RESTART -> restart_drive() }
+    :: d_step { CAN_RESTART -> restart_drive(); sort_slots() }
     :: d_step { CAN_RESTART && (IS_WITHIN_BUDGET || !has_old_device) ->
-                restart_drive(); lose_device(0); drive.member = drive.member + 16 }
+                restart_drive(); lose_device(0); drive.member = drive.member + 16; sort_slots() }
     :: d_step { CAN_RESTART && IS_WITHIN_BUDGET && LOG_ID(drive.member) == LOG_ID(FIRST_MEMBER) ->
-                restart_drive(); lose_device(1); has_old_device = true }
+                restart_drive(); lose_device(1); has_old_device = true; sort_slots() }
     od
 }
 
 proctype Background() {
 end:
     do
-    :: d_step { trim_logs() }
+    :: d_step { trim_logs(); sort_slots() }
     :: d_step { check_properties() }
     od
 }
