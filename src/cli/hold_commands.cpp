@@ -1,5 +1,4 @@
 #include "cli/api_command.h"
-#include "cli/hold_history.h"
 #include "cli/output.h"
 #include "common/units.h"
 #include "local/wait.h"
@@ -34,29 +33,11 @@ Result<Json> wait_for_state_change(const AdminClient& client, const std::string&
                       state, format_duration(timeout));
 }
 
-// A copy can still have the hold of any array that this one has replaced. All of them have the same origin.
-Status record_hold(const AdminClient& client, const Json& hold) {
-    const Result<Json> status = client.call("GET", "/v1/status");
-    RETURN_IF_ERROR(status.status());
-    if (!status->at("array_id").is_string()) return absl::UnavailableError("the controller has not read the catalog");
-    if (const Json& restore = status->at("restore"); !restore.is_null()) {
-        // Releases before 0.5 report only the source.
-        const Json origin_id = restore.value("origin_array_id", restore.at("source_array_id"));
-        if (!origin_id.is_string()) return absl::UnavailableError("the catalog has no owner");
-        RETURN_IF_ERROR(record_last_hold(origin_id, hold.at("name"), hold.at("qualified_name")));
-    }
-    return record_last_hold(status->at("array_id"), hold.at("name"), hold.at("qualified_name"));
-}
-
 Result<Json> create_hold(const AdminClient& client, const std::string& name, Duration timeout) {
     const Result<Json> holds = client.call("POST", "/v1/holds", {{"name", name}});
     RETURN_IF_ERROR(holds.status());
     const Json& added =
         *std::find_if(holds->rbegin(), holds->rend(), [&](const Json& item) { return item.at("name") == name; });
-    if (const Status status = record_hold(client, added); !status.ok()) {
-        fmt::print(stderr, "warning: cannot record the hold on this host, so verify a copy with --hold {}: {}\n",
-                   format_cell(added.at("qualified_name")), get_message(status));
-    }
     Result<Json> hold = wait_for_state_change(client, added.at("qualified_name"), "pending", timeout);
     if (!hold.ok() || (!hold->is_null() && hold->at("state") == "active")) return hold;
     if (!hold->is_null() && hold->at("state") == "partial") {
@@ -86,7 +67,7 @@ void add_hold_commands(CLI::App& group) {
             fmt::print(
                 "Hold {0} has every write that was acknowledged before {1}.\n"
                 "The bucket keeps its objects until `vdarray array release {0}`.\n"
-                "In a copy of the bucket, select it with --hold {2}\n",
+                "To verify it, or to select it in a copy of the bucket, use --hold {2}\n",
                 *name, format_cell(result.at("creation_time")), format_cell(result.at("qualified_name")));
         });
 

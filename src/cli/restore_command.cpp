@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include "cli/hold_history.h"
 #include "cli/output.h"
 #include "common/unix_time.h"
 #include "local/array_setup.h"
@@ -64,14 +63,12 @@ void print_restored_array(const RestoredArray& array) {
             "Keep the objects of array {:016x} until `vdarray status` says that the source is no longer needed.\n",
             fmt::join(restore.needed_source_ids, ", "));
     }
-    if (array.is_source_running) {
+    if (restore.is_drill) {
+        fmt::print("This is a drill, whose volumes have new NVMe identifiers.\n");
+    } else {
         fmt::print(
-            "The source is running, so this is a drill, whose volumes have new NVMe identifiers. To replace the\n"
-            "source instead, stop its controllers and repeat this command before you start the new ones.\n");
-    } else if (!restore.is_drill) {
-        fmt::print(
-            "The volumes keep their NVMe identifiers. If the source is to run again, repeat this command with "
-            "--drill.\n");
+            "The volumes keep their NVMe identifiers. If the source is to run again, repeat this command with\n"
+            "--drill in place of --replace-source before you start the controllers.\n");
     }
 }
 
@@ -114,28 +111,13 @@ Status check_is_whole(const RestorePoint& point) {
                       format_cell(point.list_volume_names(&InspectedVolume::is_degraded)));
 }
 
-// Qualified names of one name sort by time.
-Status check_is_last_hold(std::span<const RestorePoint> points, const std::string& name) {
-    std::string verified_name;
-    std::string last_name;
-    for (const RestorePoint& point : points) {
-        if (!point.hold || point.hold->name != name) continue;
-        verified_name = std::max(verified_name, point.hold->get_qualified_name());
-        const ArrayId array_id = point.catalog.array_id;
-        for (const ArrayId id : {array_id, point.catalog_root.lineage.get_origin_id(array_id)})
-            last_name = std::max(last_name, find_last_hold(format_array_id(id), name));
-    }
-    if (last_name.empty() && !verified_name.empty()) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "this user has not created hold {} on this host, and so cannot tell whether the bucket lacks "
-                          "holds of that name that are later. Give the qualified name that `array hold` printed, or "
-                          "verify the bucket's newest one with --hold {}",
-                          name, verified_name);
-    }
-    if (last_name <= verified_name) return {};
-    return make_error(StatusCode::kNotFound,
-                      "the bucket lacks hold {}; to verify the earlier one that it has, use --hold {}", last_name,
-                      verified_name);
+// A copy that has not received the last hold of a name cannot show that it lacks one.
+Status check_hold_name_is_qualified(const std::string& name) {
+    if (name.empty() || name.find('@') != std::string::npos) return {};
+    return make_error(StatusCode::kInvalidArgument,
+                      "--hold {0} could verify an earlier hold of that name in an outdated copy; use --hold {0}@TIME, "
+                      "the qualified name that `vdarray array hold` printed and `vdarray array holds --json` lists",
+                      name);
 }
 
 Json describe_verification(const RestorePoint& point) {
@@ -181,13 +163,16 @@ std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
     command.add_option("--hold", selection->hold_name, "Use the restore point of this hold instead of the newest")
         ->type_name("NAME")
         ->check(make_non_empty_check());
+    command.add_option("--bucket", selection->bucket, "Search only the bucket of this table of the configuration file")
+        ->type_name("TABLE")
+        ->check(CLI::IsMember({"object_store", "restore_source"}));
     return selection;
 }
 
 Status verify_bucket(const std::string& config_path, const ArraySelection& selection, bool reads_data, bool is_json) {
+    RETURN_IF_ERROR(check_hold_name_is_qualified(selection.hold_name));
     const Result<std::vector<RestorePoint>> points = run_inspect_bucket(config_path, selection, reads_data);
     RETURN_IF_ERROR(points.status());
-    RETURN_IF_ERROR(check_is_last_hold(*points, selection.hold_name));
     Status status;
     Json arrays = Json::array();
     for (const RestorePoint& point : *points) {
@@ -209,10 +194,17 @@ void add_restore_command(CLI::App& group) {
     const auto accepts_data_loss =
         add_flag(command, "--accept-data-loss",
                  "Continue if data is missing, or the source runs without --hold; reads of lost ranges then fail");
-    const auto is_drill =
-        add_flag(command, "--drill", "Give the volumes new NVMe identifiers; implied if the source is running");
+    const auto is_drill = add_flag(command, "--drill", "Give the volumes new NVMe identifiers, so the source can run");
+    const auto replaces_source =
+        add_flag(command, "--replace-source", "Keep the NVMe identifiers; the source must never run again");
+    command.get_option("--drill")->excludes("--replace-source");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
     set_action(command, [=] {
+        if (!*is_drill && !*replaces_source) {
+            return make_error(StatusCode::kInvalidArgument,
+                              "add --replace-source if the source will never run again, which keeps its NVMe "
+                              "identifiers, or --drill, which gives the volumes new ones");
+        }
         return restore_array_from_file(*config_path, {*selection, *accepts_data_loss, *is_drill}, *is_json);
     });
 }

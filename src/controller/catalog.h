@@ -177,7 +177,15 @@ struct Catalog {
     uint64_t min_base_version = 0;
     std::map<std::string, std::vector<NbdSession>> nbd_sessions;  // By export name, without a client id or generation.
 
-    // The NVMe serial number, and the first half of each namespace's NGUID.
+    // By the lowest volume id that it can have allocated, each array that a restore without --drill has made.
+    std::map<VolumeId, ArrayId> volume_creator_ids;
+
+    // The first half of the NGUID of a volume's namespace.
+    ArrayId get_volume_creator_id(VolumeId id) const {
+        const auto next = volume_creator_ids.upper_bound(id);
+        return next == volume_creator_ids.begin() ? get_host_visible_id() : std::prev(next)->second;
+    }
+    // The NVMe serial number.
     ArrayId get_host_visible_id() const {
         return inherited_host_visible_id != 0 ? inherited_host_visible_id : array_id;
     }  // Where each controller last found the array's bucket. Only there is an empty bucket taken for an emptied one.
@@ -200,6 +208,8 @@ struct Catalog {
                           must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
                           creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes,
                           min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions)
+||||||| parent of 6b749cb (Require the operator's intent where a restore guessed it)
+                          min_base_version, recent_grants, volume_creator_ids)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.

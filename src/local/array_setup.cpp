@@ -47,11 +47,11 @@ Task<Result<std::vector<RestorePoint>>> inspect_arrays(Runtime runtime, const Co
         const auto is_source_copy = [&](const ArraySummary& other) {
             return other.array_id == array.array_id && other.object_store == runtime.source_object_store;
         };
-        if (!selection.hold_name.empty() && runtime.source_object_store != nullptr &&
+        if (!selection.hold_name.empty() && selection.bucket.empty() && runtime.source_object_store != nullptr &&
             std::ranges::none_of(*arrays, is_source_copy)) {
             co_return make_error(StatusCode::kNotFound,
                                  "the bucket of [restore_source] lacks hold {} of array {:016x}; to verify only the "
-                                 "bucket of [object_store], use a file without [restore_source]",
+                                 "bucket of [object_store], add --bucket object_store",
                                  selection.hold_name, array.array_id);
         }
         Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, array, options);

@@ -6,7 +6,6 @@
 #include "controller/control_plane/array_format.h"
 #include "rpc/channel.h"
 #include "segment/restore_source.h"
-#include "store/block.h"
 
 namespace vdarray {
 namespace {
@@ -16,6 +15,7 @@ constexpr uint32_t kRestoredEpochGap = 1U << 16;
 constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
 
 constexpr Duration kDriveProbeTimeout = 2s;
+constexpr Duration kSourceStopTimeout = 15s;
 
 // Drives keep the array id of their first root, so an interrupted restore continues under that id and with its source.
 Status select_started_source(const Root& started_root, ArraySelection& selection) {
@@ -57,6 +57,18 @@ Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
     co_return is_served;
 }
 
+// The last token uploads of a stopped source can arrive late. Unlike renewals, they end.
+Task<ArrayActivity> probe_source(Runtime runtime, const ArraySummary& source, bool waits_for_stop) {
+    const Instant deadline = runtime.executor.get_time() + kSourceStopTimeout;
+    ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
+    while (activity == ArrayActivity::kRunning && waits_for_stop && runtime.executor.get_time() < deadline)
+        activity = co_await probe_array_activity(runtime, source.array_id);
+    // The drives have noticed the stop of their controllers by now.
+    if (activity != ArrayActivity::kRunning && co_await is_served_by_drives(runtime, source))
+        co_return ArrayActivity::kRunning;
+    co_return activity;
+}
+
 size_t count_held_roots(const ArraySummary& array) {
     const auto entry = array.holds.find(array.selected_hold_id);
     return entry != array.holds.end() && entry->second.has_catalog ? entry->second.root_count : 0;
@@ -71,12 +83,18 @@ std::string describe_holds(const ArraySummary& source) {
 
 // A busy source deletes the block map of a restore point within seconds, and copying takes up to hours.
 Status check_running_source(const ArraySummary& source, const RestoreOptions& options) {
-    if (!options.source.hold_name.empty() || options.accepts_data_loss) return {};
     if (!is_rule_enabled(Rule::kRunningSourceNeedsHold)) return {};
+    if (!options.is_drill) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "array {:016x} is running, and hosts could take a replacement for another path to its "
+                          "volumes.\nStop its controllers, or use --drill in place of --replace-source.",
+                          source.array_id);
+    }
+    if (!options.source.hold_name.empty() || options.accepts_data_loss) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "array {:016x} is running, and can delete objects before the new array has copied them.\n"
-                      "For a drill, run `vdarray array hold NAME` on it, and repeat this command with --hold NAME.\n"
-                      "{}To replace it, stop its controllers first. To continue regardless, add --accept-data-loss.",
+                      "Run `vdarray array hold NAME` on it, and repeat this command with --hold NAME.\n"
+                      "{}To continue regardless, add --accept-data-loss.",
                       source.array_id, describe_holds(source));
 }
 
@@ -146,15 +164,6 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     return catalog;
 }
 
-// A namespace's NGUID consists of the inherited host-visible id and the volume id. The buckets can lack an earlier
-// restore of the same source, so the random `array_id` also selects an offset within a fraction of the unused ids.
-VolumeId choose_next_volume_id(VolumeId first_unused_id, ArrayId array_id) {
-    constexpr VolumeId kOffsetRangeDivisor = 64;
-    const VolumeId min_id = first_unused_id + kRestoredVolumeIdGap;
-    const VolumeId unused_count = kMaxAddressableVolumeId - std::min(min_id, kMaxAddressableVolumeId);
-    return min_id + array_id % (unused_count / kOffsetRangeDivisor + 1);
-}
-
 std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage) {
     const Root& source = point.catalog_root;
     std::map<ShardId, Root> roots;
@@ -187,10 +196,10 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     options.source.array_id = source.array_id;
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
-    ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
-    if (activity != ArrayActivity::kRunning && co_await is_served_by_drives(runtime, source))
-        activity = ArrayActivity::kRunning;
-    if (activity == ArrayActivity::kUnknown && !(options.is_drill && source.selected_hold_id != kNoHold)) {
+    const bool may_source_run = options.is_drill && !options.source.hold_name.empty();
+    const bool waits_for_stop = !may_source_run && !(options.is_drill && options.accepts_data_loss);
+    const ArrayActivity activity = co_await probe_source(runtime, source, waits_for_stop);
+    if (activity == ArrayActivity::kUnknown && !may_source_run) {
         co_return make_error(StatusCode::kUnavailable,
                              "cannot read the objects under {}tokens/, which show whether that array is running; check "
                              "the access to the bucket, and repeat this command",
@@ -199,7 +208,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     const bool is_source_running = activity == ArrayActivity::kRunning;
     if (is_source_running) CO_RETURN_IF_ERROR(check_running_source(source, options));
     // A drill's source can delete what it no longer holds, so only a bucket with the hold counts.
-    const bool is_drill = options.is_drill || is_source_running;
+    const bool is_drill = options.is_drill;
     const bool uses_both_buckets = !is_drill || std::ranges::count_if(*arrays, count_held_roots) > 1;
     Result<RestorePoint> point = co_await inspect_restore_point(
         runtime, config, source,
@@ -225,8 +234,13 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     if (is_rule_enabled(Rule::kRestoreUnderNewId)) {
         catalog.array_id = started_root->array_id != 0 ? started_root->array_id : runtime.random.generate_id();
     }
-    catalog.next_volume_id =
-        choose_next_volume_id(std::max(catalog.next_volume_id, source.next_volume_id), catalog.array_id);
+    const VolumeId first_unused_id = std::max(catalog.next_volume_id, source.next_volume_id);
+    catalog.next_volume_id = first_unused_id + kRestoredVolumeIdGap;
+    if (is_drill) {
+        catalog.volume_creator_ids.clear();
+    } else {
+        catalog.volume_creator_ids[first_unused_id] = catalog.array_id;
+    }
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
     CO_RETURN_IF_ERROR(co_await formatter.store_roots(catalog, lineage->first_epoch, make_roots(*point, *lineage)));
     co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running};

@@ -8,7 +8,7 @@ namespace vdarray {
 struct RestoreOptions {
     ArraySelection source;
     bool accepts_data_loss = false;  // Otherwise missing data is an error, as is a running source without a hold.
-    bool is_drill = false;           // Gives the array its own host-visible identifiers. Implied by a running source.
+    bool is_drill = false;           // Gives the array its own host-visible identifiers. False: --replace-source.
 };
 
 struct RestoredArray {

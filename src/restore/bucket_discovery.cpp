@@ -284,10 +284,15 @@ std::string describe_remedy(const Status& error, std::string_view table) {
 
 Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, const ArraySelection& selection) {
     const std::optional<ArrayId> array_id = selection.array_id;
+    if (selection.bucket == "restore_source" && runtime.source_object_store == nullptr) {
+        co_return make_error(StatusCode::kInvalidArgument,
+                             "--bucket restore_source needs a [restore_source] table in the configuration file");
+    }
     std::vector<ArraySummary> arrays;
     for (ObjectStore* object_store : get_object_stores(runtime)) {
         const Runtime bucket = runtime.replace_object_store(*object_store);
         const std::string table = object_store == &runtime.object_store ? "object_store" : "restore_source";
+        if (!selection.bucket.empty() && selection.bucket != table) continue;
         Result<std::vector<ArrayId>> array_ids = std::vector{array_id.value_or(0)};
         if (!array_id) array_ids = co_await list_array_prefixes(bucket);
         if (!array_ids.ok()) {

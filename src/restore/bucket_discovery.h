@@ -70,6 +70,7 @@ struct ArraySummary {
 struct ArraySelection {
     std::optional<ArrayId> array_id;
     std::string hold_name;  // A qualified name, or a name for its newest hold. Empty: the newest restore point.
+    std::string bucket;     // See ArraySummary. Empty: both.
 };
 
 // Returns the arrays that `selection` can mean, at least one. Without an array id, it omits a restored array that has

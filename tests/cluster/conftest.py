@@ -47,11 +47,6 @@ def manage_cluster(config, **options):
         cluster.destroy()
 
 
-@pytest.fixture(autouse=True)
-def isolate_hold_history(monkeypatch, tmp_path_factory):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.getbasetemp()))
-
-
 @pytest.fixture
 def make_cluster(pytestconfig):
     """Returns a function that makes a Cluster, not yet started: make_cluster().start({"store.flush_age": "1s"})."""

@@ -117,16 +117,30 @@ def copy_bucket(source, destination):
     run_rclone_copy(source.get_bucket_settings(), destination.get_bucket_settings(), ("copy", "test-secret"), *flags)
 
 
+def run_restore_command(cluster, *arguments, **options):
+    """Passes --replace-source unless arguments has --drill."""
+    mode = [] if "--drill" in arguments else ["--replace-source"]
+    return run_vdarray("array", "restore", "--config", cluster.config_path, *mode, *arguments, **options)
+
+
 def run_restore(cluster, *arguments, **options):
     """Returns the report of a restore that must succeed."""
-    result = run_vdarray("array", "restore", "--config", cluster.config_path, "--json", *arguments, **options)
-    return json.loads(result.stdout)
+    return json.loads(run_restore_command(cluster, "--json", *arguments, **options).stdout)
 
 
 def get_restore_error(cluster, *arguments):
-    result = run_vdarray("array", "restore", "--config", cluster.config_path, *arguments, check=False)
+    result = run_restore_command(cluster, *arguments, check=False)
     assert result.returncode > 0, f"the restore was not refused:\n{result.stdout}"
     return result.stderr
+
+
+def get_qualified_name(cluster, hold_name):
+    (name,) = [hold["qualified_name"] for hold in cluster.run_json("array", "holds") if hold["name"] == hold_name]
+    return name
+
+
+def verify_hold(cluster, hold_name):
+    return verify_bucket(cluster, "--hold", get_qualified_name(cluster, hold_name))
 
 
 def verify_bucket(cluster, *arguments):

@@ -99,13 +99,13 @@ def blank_cluster(image_cluster, make_cluster):
 
 # A restore connects to the drive ports in the image's catalog, which can belong to another test.
 def test_image_is_restored_from_its_bucket(isolated_network, image_cluster, blank_cluster):
-    run_vdarray("array", "restore", "--config", blank_cluster.config_path)
+    run_vdarray("array", "restore", "--replace-source", "--config", blank_cluster.config_path)
     verify_array(blank_cluster.start(), image_cluster, "flushed")
 
 
 @pytest.mark.parametrize("image_cluster", IMAGE_PATHS[1:], ids=lambda path: path.name, indirect=True)
 def test_image_is_restored_from_its_hold(isolated_network, image_cluster, blank_cluster):
-    run_vdarray("array", "restore", "--config", blank_cluster.config_path, "--hold", HOLD_NAME)
+    run_vdarray("array", "restore", "--replace-source", "--config", blank_cluster.config_path, "--hold", HOLD_NAME)
     verify_array(blank_cluster.start(), image_cluster, "held")
 
 
@@ -114,5 +114,6 @@ def test_a_bucket_of_a_newer_format_is_refused(blank_cluster):
         if path.is_file() and "roots" in str(path):
             content = path.read_bytes()
             path.write_bytes(2 * (b"\xff" + content[1:len(content) // 2]))
-    error = run_vdarray("array", "restore", "--config", blank_cluster.config_path, check=False).stderr
+    error = run_vdarray("array", "restore", "--replace-source", "--config", blank_cluster.config_path,
+                        check=False).stderr
     assert "has format version 255, and this release reads" in error

@@ -8,7 +8,7 @@ import pytest
 
 from bucket_proxy import HANG, Request, run_bucket_proxy
 from harness import CONTROLLERS, MIB, wait_until
-from recovery import verify_bucket
+from recovery import verify_bucket, verify_hold
 from slot_file import list_local_strips
 from test_bucket_faults import BUCKET, DENIAL, EXAMPLE_CONFIG, get_problems
 
@@ -18,7 +18,7 @@ DELETION_METRIC = "vdarray_store_deleted_segments_total"
 
 def copy_bucket_under_hold(array, backup_directory):
     array.write_volume("ledger", os.urandom(4 * MIB))
-    array.run_cli("array", "hold", "nightly")
+    array.copied_hold_name = array.run_json("array", "hold", "nightly")["qualified_name"]
     shutil.rmtree(backup_directory, ignore_errors=True)
     backup_directory.mkdir()
     for name in ["strips", "holds", "tokens"]:
@@ -65,9 +65,9 @@ def test_a_hold_that_returns_while_listings_fail_is_kept(backup, response):
     collect_held_strips(array, backup_directory)
     time.sleep(DELETION_DELAY_SECONDS)
     bucket_proxy.set_fault(None)
-    assert verify_bucket(array, "--hold", "nightly")["is_whole"]
+    assert verify_bucket(array, "--hold", array.copied_hold_name)["is_whole"]
     wait_until_hold_is_reported(array)
-    assert verify_bucket(array, "--hold", "nightly")["is_whole"]
+    assert verify_bucket(array, "--hold", array.copied_hold_name)["is_whole"]
 
 
 def wait_for_two_token_renewals(directory):
@@ -97,7 +97,7 @@ def test_a_waiting_deletion_keeps_the_holds_of_a_copy_that_replaces_the_bucket(b
         wait_until(lambda: array.sum_metric(DELETION_METRIC, CONTROLLERS) > 0, "the deletion has run")
         array.wait_for_status(lambda status: status["capacity"]["used_bytes"] < MIB, "the space is free")
         array.wait_until_healthy()
-        assert verify_bucket(array, "--hold", "nightly")["is_whole"]
+        assert verify_bucket(array, "--hold", array.copied_hold_name)["is_whole"]
         wait_until_hold_is_reported(array)
         array.stop()
 
@@ -118,7 +118,7 @@ def test_a_hold_waits_for_an_object_that_vanishes_after_its_download(backup):
     assert "still pending" in array.get_cli_error("array", "hold", "second", "--timeout", "3s")
     bucket_proxy.set_fault(None)
     wait_until(lambda: array.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
-    assert verify_bucket(array, "--hold", "second")["is_whole"]
+    assert verify_hold(array, "second")["is_whole"]
 
 
 @pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/holds-unknown-to-the-owner.md")

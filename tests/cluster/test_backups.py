@@ -7,14 +7,11 @@ from urllib.request import Request
 
 import pytest
 
-from harness import (
-    CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until,
-    wait_until_stopped,
-)
+from harness import CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until
 from recovery import (
-    VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
-    select_volumes, set_config_values, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
-    wait_until_restorable, write_volumes,
+    VOLUMES, copy_bucket, get_endpoint_setting, get_qualified_name, get_restore_error, list_objects, replace_nodes,
+    run_restore, run_restore_command, select_volumes, set_config_values, start_blank_cluster, start_filled_cluster,
+    verify_bucket, verify_volumes, wait_until_restorable, write_volumes,
 )
 
 
@@ -22,52 +19,36 @@ def get_verification_error(cluster, hold_name):
     return cluster.get_cli_error("array", "verify", "--bucket-only", "--quick", "--hold", hold_name)
 
 
-def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_cluster, monkeypatch, tmp_path):
+def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_cluster):
     source, array_id, contents = start_filled_cluster(make_cluster)
     backup = start_blank_cluster(make_cluster, {})
     first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(source, backup)
-    assert verify_bucket(backup, "--hold", "nightly")["hold"] == first_name
+    assert verify_bucket(backup, "--hold", first_name)["hold"] == first_name
     source.run_cli("array", "release", "nightly")
     write_volumes(source)
     second_name = source.run_json("array", "hold", "nightly")["qualified_name"]
-    assert f"lacks hold {second_name}" in get_verification_error(backup, "nightly")
-
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-host"))
     assert first_name in get_verification_error(backup, second_name)
     backup.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     copy_bucket(source, backup)
     backup.set_bucket_denials([])
     source.stop()
-    assert f"lacks hold {second_name}" in get_verification_error(backup, "nightly")
+    assert second_name in get_verification_error(backup, second_name)
     assert first_name in get_restore_error(backup, "--hold", "nightly")
     assert run_restore(backup, "--hold", first_name)["hold"] == first_name
     verify_volumes(backup.start(), contents)
 
 
-OUTDATED_HISTORY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                                     reason="see journal/verification-of-an-uncopied-hold.md")
-
-
-@pytest.mark.parametrize("has_created_first_hold", [False, pytest.param(True, marks=OUTDATED_HISTORY)])
-def test_another_user_cannot_verify_an_outdated_copy_by_the_plain_hold_name(
-        make_cluster, monkeypatch, tmp_path, has_created_first_hold):
+def test_an_outdated_copy_cannot_be_verified_by_the_plain_hold_name(make_cluster, tmp_path):
     source, _, _ = start_filled_cluster(make_cluster)
     backup = start_blank_cluster(make_cluster, {})
-    with monkeypatch.context() as patch:
-        if has_created_first_hold:
-            patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
-        first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
+    first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(source, backup)
     source.run_cli("array", "release", "nightly")
-    source.run_cli("array", "hold", "nightly")
-    assert "lacks hold" in get_verification_error(backup, "nightly")
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+    source.run_cli("array", "hold", "nightly", env={"HOME": str(tmp_path)})  # As another user.
     assert verify_bucket(backup, "--hold", first_name)["is_whole"]
-    result = backup.run_cli("array", "verify", "--bucket-only", "--quick", "--hold", "nightly", check=False)
-    if result.returncode == 0:
-        pytest.fail(f"the previous hold passed the verification: {result.stdout}")
-    assert first_name in result.stderr
+    assert "--hold nightly@TIME" in get_verification_error(backup, "nightly")
+    assert first_name in get_verification_error(backup, get_qualified_name(source, "nightly"))
 
 
 def test_a_restore_takes_a_shard_without_a_root_copy_from_the_last_hold(make_cluster):
@@ -78,7 +59,7 @@ def test_a_restore_takes_a_shard_without_a_root_copy_from_the_last_hold(make_clu
     for path in list_objects(cluster, f"{array_id}/roots/{shard:04x}/"):
         path.unlink()
     assert not verify_bucket(replace_nodes(cluster))["is_whole"]
-    assert f"root copy of shard {shard}" in run_vdarray("array", "restore", "--config", cluster.config_path).stderr
+    assert f"root copy of shard {shard}" in run_restore_command(cluster).stderr
     verify_volumes(cluster.start(), contents)
 
 
@@ -117,7 +98,7 @@ def test_a_restore_names_a_later_hold_that_a_restart_separates_from_the_root_cop
     for path, data in old_roots.items():
         path.write_bytes(data)
     replace_nodes(cluster)
-    assert hold_name in run_vdarray("array", "restore", "--config", cluster.config_path).stderr
+    assert hold_name in run_restore_command(cluster).stderr
     verify_volumes(cluster.start(), contents)
 
 
@@ -163,7 +144,7 @@ def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_clu
     replace_nodes(cluster)
     assert verify_bucket(cluster)["bucket"] == "object_store"
     assert verify_bucket(cluster, "--hold", first_name)["bucket"] == "restore_source"
-    assert f"[restore_source] lacks hold {second_name}" in get_verification_error(cluster, "nightly")
+    assert f"[restore_source] lacks hold {second_name}" in get_verification_error(cluster, second_name)
     report = run_restore(cluster, "--hold", "nightly")
     assert (report["source_bucket"], report["hold"]) == ("object_store", second_name)
     verify_volumes(cluster.start(), contents)
@@ -253,8 +234,8 @@ def test_a_restore_that_another_one_overtakes_fails(make_cluster):
     cluster.set_bucket_denials(
         [{"access_key_id": "first", "operations": ["PUT"], "prefix": f"{prefix}ffff/", "effect": "hang"}])
     with ThreadPoolExecutor() as executor:
-        first_restore = executor.submit(run_vdarray, "array", "restore", "--config", cluster.config_path, "--hold",
-                                        "first", check=False, env=make_credentials_environment("first"))
+        first_restore = executor.submit(run_restore_command, cluster, "--hold", "first", check=False,
+                                        env=make_credentials_environment("first"))
         wait_until(lambda: len(list_objects(cluster, f"{prefix}0000/")) == 2, "the first restore has stored its shards")
         run_restore(cluster, "--hold", "second")
         cluster.set_bucket_denials([])
@@ -284,35 +265,26 @@ def test_verify_fails_for_a_root_copy_that_cannot_be_repaired(make_cluster):
     assert cluster.get_cli_error("array", "verify", "--quick").endswith(f"missing redundancy: {VOLUMES[3]}\n")
 
 
-def test_a_restore_from_a_copy_of_a_running_array_is_a_drill(make_cluster):
+def test_a_restore_from_a_copy_does_not_replace_a_running_array(make_cluster):
     source, _, _ = start_filled_cluster(make_cluster)
     backup = start_blank_cluster(make_cluster, {})
     source.run_cli("array", "hold", "nightly")
     copy_bucket(source, backup)
-    assert run_restore(backup, "--hold", "nightly")["is_drill"]
+    assert "use --drill" in get_restore_error(backup, "--hold", "nightly", "--accept-data-loss")
+    assert run_restore(backup, "--drill", "--hold", "nightly")["is_source_running"]
     source.kill_nodes(*CONTROLLERS)
     assert not run_restore(backup, "--hold", "nightly")["is_drill"]
 
 
-@pytest.mark.xfail(strict=True, reason="a stopped source cannot be told from a lost one")
-def test_a_drill_of_a_stopped_source_gets_new_identifiers_without_the_option(make_cluster):
+def test_a_restore_needs_exactly_one_of_drill_and_replace_source(make_cluster):
+    """A source that is stopped or unreachable cannot be distinguished from a lost one."""
     source, _, _ = start_filled_cluster(make_cluster)
     drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
     source.kill_nodes(*CONTROLLERS)
-    assert run_restore(drill)["is_drill"]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/drill-with-production-identifiers.md")
-def test_a_drill_from_a_copy_of_an_unreachable_source_gets_new_identifiers_without_the_option(make_cluster):
-    source, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
-    source.run_cli("array", "hold", "nightly")
-    copy_bucket(source, backup)
-    source.pause_nodes(*source.get_nodes())
-    for node in source.get_nodes().values():
-        wait_until_stopped(node["pid"])
-    if not run_restore(backup, "--hold", "nightly")["is_drill"]:
-        pytest.fail("the restore kept the NVMe identifiers of its source")
+    for options in [[], ["--drill", "--replace-source"]]:
+        result = run_vdarray("array", "restore", "--config", drill.config_path, *options, check=False)
+        assert result.returncode > 0 and "--drill" in result.stderr and "--replace-source" in result.stderr
+    assert run_restore(drill, "--drill")["is_drill"]
 
 
 def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):

@@ -66,7 +66,7 @@ def restore_onto_blank_drives(cluster):
     cluster.stop()
     for name in DRIVES:
         cluster.start_node(name, wipe=True)
-    run_vdarray("array", "restore", "--config", cluster.config_path)
+    run_vdarray("array", "restore", "--replace-source", "--config", cluster.config_path)
     cluster.start()
 
 

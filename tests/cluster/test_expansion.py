@@ -151,5 +151,5 @@ def test_an_expanded_array_restarts_and_restores(make_cluster):
     cluster.start_node(OBJECT_STORE)
     for index in range(21):
         cluster.start_node(f"drive-{index:02}", wipe=True)
-    run_vdarray("array", "restore", "--config", cluster.config_path)
+    run_vdarray("array", "restore", "--replace-source", "--config", cluster.config_path)
     check_array()

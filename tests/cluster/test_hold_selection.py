@@ -12,18 +12,17 @@ def test_the_hold_of_an_unrelated_array_is_not_selected_implicitly(make_cluster)
     other.kill_nodes(*CONTROLLERS)
     cluster, array_id, _ = start_filled_cluster(make_cluster)
     copy_bucket(other, replace_nodes(cluster))
-    expected_error = f"lacks hold nightly of array {array_id}"
-    assert expected_error in get_restore_error(cluster, "--hold", "nightly")
-    assert expected_error in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", "nightly")
+    assert f"lacks hold nightly of array {array_id}" in get_restore_error(cluster, "--hold", "nightly")
+    assert "nightly@TIME" in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", "nightly")
     assert verify_bucket(cluster, "--hold", qualified_name)["array_id"] == other_id
     assert run_restore(cluster, "--hold", "nightly", "--array-id", other_id)["hold"] == qualified_name
 
 
 def test_verification_reports_that_a_hold_without_roots_restores_nothing(cluster):
-    cluster.run_cli("array", "hold", "nightly")
+    hold_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
     array_id = cluster.get_status()["array_id"]
     cluster.stop()
     for path in list_objects(cluster, f"{array_id}/holds/"):
         path.unlink()
     cluster.start().wait_for_status(lambda status: "--hold nightly" in str(status["problems"]), "the loss is reported")
-    assert "can restore no volume" in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", "nightly")
+    assert "can restore no volume" in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", hold_name)

@@ -9,9 +9,9 @@ import pytest
 from checked_load import run_checked_load
 from harness import CONTROLLERS, DRIVES, HTTP_OPENER, OBJECT_STORE, make_credentials_environment, wait_until
 from recovery import (
-    DATA_SIZE, VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects,
-    replace_nodes, run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket,
-    verify_volumes, wait_until_restorable, write_volumes,
+    DATA_SIZE, VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_qualified_name, get_restore_error,
+    list_objects, replace_nodes, run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket,
+    verify_hold, verify_volumes, wait_until_restorable, write_volumes,
 )
 from slot_file import list_local_strips
 
@@ -47,13 +47,14 @@ def test_holds_survive_restarts_and_release_frees_only_their_objects(make_cluste
     wait_until_collected(cluster, first_strips | second_strips)
     assert [hold["name"] for hold in cluster.wait_until_healthy()["holds"]] == ["first", "second"]
     for name in ["first", "second"]:
-        report = verify_bucket(cluster, "--hold", name)
+        report = verify_hold(cluster, name)
         assert report["is_whole"] and report["segment_count"] >= len(VOLUMES)
 
+    first_name = get_qualified_name(cluster, "first")
     cluster.run_cli("array", "release", "first")
     wait_until(lambda: not first_strips & list_strip_names(cluster, array_id), "the first hold's strips are deleted")
-    assert verify_bucket(cluster, "--hold", "second")["is_whole"]
-    assert "hold second" in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", "first")
+    assert verify_hold(cluster, "second")["is_whole"]
+    assert "hold second" in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", first_name)
     cluster.run_cli("array", "release", "second")
     wait_until(lambda: not second_strips & list_strip_names(cluster, array_id), "the second hold's strips are deleted")
     assert cluster.run_json("array", "holds") == list_objects(cluster, f"{array_id}/holds/") == []
@@ -131,7 +132,6 @@ def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill(make_cluste
     assert "with missing data" in cluster.get_cli_error(*action.split("`")[1].split()[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/advised-hold-verification-refused.md")
 def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill_from_another_bucket(make_cluster):
     source, _, _ = start_filled_cluster(make_cluster)
     source.run_cli("array", "hold", "drill")
@@ -147,10 +147,7 @@ def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill_from_anothe
     status = cluster.start().wait_for_status(lambda status: "lost objects of hold" in get_problem_text(status),
                                              "the loss is reported")
     (action,) = [problem["action"] for problem in status["problems"] if "lost objects" in problem["description"]]
-    error = cluster.get_cli_error(*action.split("`")[1].split()[1:])
-    if "use a file without [restore_source]" in error:
-        pytest.fail(f"the advised command was refused: {error}")
-    assert "with missing data" in error
+    assert "with missing data" in cluster.get_cli_error(*action.split("`")[1].split()[1:])
 
 
 def truncate_object(data):
@@ -172,7 +169,7 @@ def test_a_hold_waits_for_the_repair_of_damaged_objects(make_cluster, damage_obj
     assert "still pending" in cluster.start().get_cli_error("array", "hold", "nightly", "--timeout", "4s")
     cluster.set_bucket_denials([])
     wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
-    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+    assert verify_hold(cluster, "nightly")["is_whole"]
 
 
 def test_a_takeover_repeats_no_download_for_a_pending_hold(make_cluster):
@@ -301,7 +298,7 @@ def test_a_hold_is_not_activated_without_a_root_that_vanished_after_its_audit(ma
     HTTP_OPENER.open(Request(url, method="DELETE"), timeout=10).close()
     cluster.set_bucket_denials([])
     wait_until_holds_are_active(cluster)
-    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+    assert verify_hold(cluster, "nightly")["is_whole"]
 
 
 @pytest.mark.parametrize("damage_object", [zero_object, truncate_object, None])
@@ -317,7 +314,7 @@ def test_a_hold_repairs_the_damaged_objects_of_a_drive_that_is_down(make_cluster
             path.unlink()
     cluster.start_node(OBJECT_STORE)
     cluster.run_cli("array", "hold", "nightly", "--timeout", "20s")
-    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+    assert verify_hold(cluster, "nightly")["is_whole"]
 
 
 def test_repetitions_during_an_outage_do_not_use_up_the_holds(cluster):
@@ -328,7 +325,7 @@ def test_repetitions_during_an_outage_do_not_use_up_the_holds(cluster):
     cluster.set_bucket_denials([])
     wait_until(lambda: [hold["state"] for hold in cluster.run_json("array", "holds")] == ["active"],
                "one active hold remains")
-    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+    assert verify_hold(cluster, "nightly")["is_whole"]
 
 
 def test_a_partial_hold_restores_the_volumes_without_a_lost_segment(make_cluster):
@@ -346,7 +343,7 @@ def test_a_partial_hold_restores_the_volumes_without_a_lost_segment(make_cluster
     discard_volumes(cluster)
     cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
     wait_until_collected(cluster, held_strips)
-    assert select_volumes(verify_bucket(cluster, "--hold", "nightly"), "missing") == VOLUMES[:1]
+    assert select_volumes(verify_hold(cluster, "nightly"), "missing") == VOLUMES[:1]
     run_restore(replace_nodes(cluster), "--hold", "nightly", "--accept-data-loss")
     verify_volumes(cluster.start(), {volume: contents[volume] for volume in VOLUMES[1:]})
 
@@ -356,6 +353,7 @@ def test_a_released_hold_that_returns_is_kept_until_its_prefix_is_deleted(make_c
     cluster.run_cli("array", "hold", "nightly")
     held_strips = list_strip_names(cluster, array_id)
     roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/holds/")}
+    qualified_name = get_qualified_name(cluster, "nightly")
     cluster.run_cli("array", "release", "nightly")
     cluster.stop()
     for path, data in roots.items():
@@ -365,7 +363,7 @@ def test_a_released_hold_that_returns_is_kept_until_its_prefix_is_deleted(make_c
     cluster.run_cli("array", "hold", "other")
     cluster.run_cli("array", "release", "other")
     cluster.wait_for_status(lambda status: "1 released hold" in get_problem_text(status), "the hold is reported")
-    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+    assert verify_bucket(cluster, "--hold", qualified_name)["is_whole"]
 
     cluster.kill_nodes(OBJECT_STORE)
     for path in roots:
@@ -385,7 +383,7 @@ def test_a_drill_needs_only_read_access_to_a_loaded_source(make_cluster):
     with run_checked_load(source):
         wait_until_collected(source, held_strips)
         assert "hold drill" in get_restore_error(drill, "--hold", "absent")
-        report = run_restore(drill, "--hold", "drill", env=environment)
+        report = run_restore(drill, "--drill", "--hold", "drill", env=environment)
         assert report["is_drill"] and select_volumes(report, "complete") == VOLUMES
         for name in CONTROLLERS:
             drill.start_node(name, env=environment)

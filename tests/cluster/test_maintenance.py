@@ -209,10 +209,11 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
 
     one_group_path = cluster.directory / "one-group.toml"
     one_group_path.write_text("[[drives]]".join(cluster.config_path.read_text().split("[[drives]]")[:8]))
-    refusal = run_vdarray("array", "restore", "--config", one_group_path, check=False)
+    refusal = run_vdarray("array", "restore", "--replace-source", "--config", one_group_path, check=False)
     assert refusal.returncode == 1 and "did not have 7 drives" in refusal.stderr
 
-    report = json.loads(run_vdarray("array", "restore", "--config", cluster.config_path, "--json").stdout)
+    report = json.loads(
+        run_vdarray("array", "restore", "--replace-source", "--config", cluster.config_path, "--json").stdout)
     assert report["source_array_id"] == array_id != report["array_id"]
     assert {shard["shard"] for shard in report["shards"] if shard["sequence"] > 0} == set(range(8))
     cluster.start()

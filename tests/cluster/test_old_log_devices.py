@@ -23,6 +23,6 @@ def test_refusing_controller_exits_when_its_drives_are_restored(cluster):
     cluster.allow_exit("controller-0")
     for name in DRIVES:
         cluster.start_node(name, wipe=True)
-    run_vdarray("array", "restore", "--hold", "copied", "--config", cluster.config_path)
+    run_vdarray("array", "restore", "--replace-source", "--hold", "copied", "--config", cluster.config_path)
     cluster.wait_for_exit("controller-0")
     assert "belong to another array" in cluster.read_log("controller-0")

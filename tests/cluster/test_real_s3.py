@@ -207,7 +207,7 @@ def test_restore_rebuilds_the_array_from_the_bucket(minio, make_cluster, environ
     cluster.stop()
     for name in DRIVES:
         cluster.start_node(name, wipe=True)
-    run_vdarray("array", "restore", "--config", cluster.config_path)
+    run_vdarray("array", "restore", "--replace-source", "--config", cluster.config_path)
     assert cluster.start().read_volume("volume", len(data)) == data
 
 

@@ -132,7 +132,7 @@ def test_restore_after_a_power_cut_that_destroyed_three_drives(make_cluster):
     cluster.kill_nodes(*CONTROLLERS, *DRIVES)
     for name in DRIVES:
         cluster.start_node(name, wipe=True)
-    run_command(BINARY, "array", "restore", "--config", cluster.config_path)
+    run_command(BINARY, "array", "restore", "--replace-source", "--config", cluster.config_path)
     verify_volumes(cluster.start(), contents)
     cluster.wait_until_healthy()
 

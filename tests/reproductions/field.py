@@ -244,7 +244,8 @@ def start_blank_drives():
 
 
 def restore_array(*options, check=True):
-    return run_binary("array", "restore", "--config", CONFIG_PATH, *options, check=check)
+    mode = [] if "--drill" in options else ["--replace-source"]
+    return run_binary("array", "restore", "--config", CONFIG_PATH, *mode, *options, check=check)
 
 
 def move_drives(source_directory, target_directory):

@@ -52,7 +52,6 @@ def test_bug_is_absent(script_path, options):
     environment = os.environ | {
         "PYTHONPATH": str(SCRIPT_DIRECTORY),
         "VDARRAY": str(BINARY),
-        "XDG_STATE_HOME": str(REPOSITORY / "build/state"),
         "VDARRAY_PREVIOUS": str(PREVIOUS_BINARY),
         "VDARRAY_BASE_PORT": str(base_port),
     }

@@ -459,14 +459,6 @@ TEST_F(ArrayFormatTest, RestoresOfOneArrayAllocateDifferentVolumeIds) {
         EXPECT_GE(id, (ids.empty() ? 0 : *ids.rbegin()) + kMaxVolumeCount);
         ids.insert(id);
     }
-    // The bucket need not have the earlier restores.
-    for (int restore_count = 0; restore_count < 2; ++restore_count) {
-        array.crash_all(CrashMode::kKill);
-        context.wait_for(10s);
-        std::erase_if(bucket.objects,
-                      [&](const auto& object) { return !object.first.starts_with(get_array_prefix(source_id)); });
-        EXPECT_TRUE(ids.insert(restore_and_get_next_volume_id()).second);
-    }
 }
 
 // Its ids are random, but congruent modulo `modulus`.
@@ -481,13 +473,13 @@ private:
     uint64_t step_;  // Even, because generate_id sets the lowest bit.
 };
 
-// Expected failure: see journal/second-restore-reuses-namespace-guid.md.
-TEST_F(ArrayFormatTest, ExpectedFailureRestoresWithCongruentArrayIdsAllocateDifferentNamespaceGuids) {
+// Neither restore finds the other in its bucket.
+TEST_F(ArrayFormatTest, RestoresWithCongruentArrayIdsAllocateDifferentNamespaceGuids) {
     create_and_run_array();
     array.crash_all(CrashMode::kKill);
     context.wait_for(10s);
     const SimulatedBucket::Objects source_objects = bucket.objects;
-    // The number of offsets in choose_next_volume_id, for a source without volumes.
+    // Release 0.5 gave such arrays the same namespace GUIDs.
     CongruentRandom random((kMaxAddressableVolumeId - Catalog().next_volume_id - (1U << 16)) / 64 + 1);
     const Runtime& client = context.client;
     const Runtime runtime{client.executor, client.network, client.object_store, random, client.metrics};
@@ -499,8 +491,8 @@ TEST_F(ArrayFormatTest, ExpectedFailureRestoresWithCongruentArrayIdsAllocateDiff
     const Catalog first = restore_source();
     const Catalog second = restore_source();
     ASSERT_NE(first.array_id, second.array_id);
-    EXPECT_EQ(std::pair(first.get_host_visible_id(), first.next_volume_id),
-              std::pair(second.get_host_visible_id(), second.next_volume_id));
+    EXPECT_EQ(first.get_volume_creator_id(first.next_volume_id), first.array_id);
+    EXPECT_EQ(second.get_volume_creator_id(second.next_volume_id), second.array_id);
 }
 
 // Expected failure: see journal/deletion-refused-during-a-hold.md.

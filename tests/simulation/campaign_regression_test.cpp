@@ -71,8 +71,8 @@ TEST_P(CampaignRegressionTest, LateTokenUploadDoesNotMakeAStoppedSourceLookRunni
     EXPECT_EQ(find_violation({.steps = steps, .flush_age = 100ms}), std::nullopt);
 }
 
-// An expected failure: two late PUTs in ascending order look like two renewals.
-TEST_P(CampaignRegressionTest, TwoLateTokenUploadsMakeAStoppedSourceLookRunning) {
+// Two late PUTs in ascending order look like two renewals.
+TEST_P(CampaignRegressionTest, TwoLateTokenUploadsDoNotMakeAStoppedSourceLookRunning) {
     const auto steps = [](Script& script) {
         script.write(script.connect(0));
         script.wait_for(5s);
@@ -88,7 +88,7 @@ TEST_P(CampaignRegressionTest, TwoLateTokenUploadsMakeAStoppedSourceLookRunning)
             script.context.simulation.get_scheduler().schedule(delay, [&token, value = late_token] { token = value; });
         expect_restore(script.scenario, /*is_flushed=*/true);
     };
-    EXPECT_THAT(find_violation({.steps = steps, .flush_age = 100ms}), Optional(HasSubstr("is running")));
+    EXPECT_EQ(find_violation({.steps = steps, .flush_age = 100ms}), std::nullopt);
 }
 
 TEST_P(CampaignRegressionTest, BucketVerificationResumesAfterErrorsDespiteAHungDrive) {

@@ -96,13 +96,13 @@ void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
             return std::ranges::count(shard.holds.damaged_ids, id) > 0;
         };
         if (hold.state == HoldState::kReleasing || std::ranges::none_of(assessment.status.shards, is_damaged)) continue;
-        assessment.add_problem(
-            Health::kDegraded,
-            fmt::format("the bucket has lost objects of hold {}{}", hold.name,
-                        describe_affected_volumes(assessment.status, is_damaged)),
-            fmt::format("`vdarray array verify --bucket-only --array-id {:016x} --hold {}` shows what it can still "
-                        "restore. Put the objects back, or run `vdarray array release {}`.",
-                        catalog.array_id, hold.get_qualified_name(), hold.name));
+        assessment.add_problem(Health::kDegraded,
+                               fmt::format("the bucket has lost objects of hold {}{}", hold.name,
+                                           describe_affected_volumes(assessment.status, is_damaged)),
+                               fmt::format("`vdarray array verify --bucket-only --bucket object_store --array-id "
+                                           "{:016x} --hold {}` shows what it can still "
+                                           "restore. Put the objects back, or run `vdarray array release {}`.",
+                                           catalog.array_id, hold.get_qualified_name(), hold.name));
     }
 }
 

@@ -281,7 +281,7 @@ Task<> CatalogService::advance_version_periodically() {
 
 Task<> CatalogService::commit_catalog(Catalog catalog, Bytes state) {
     // A fork from memory snapshots has no takeover, and its holds must not share a timeline with the original's.
-    if (catalog.next_hold_id != snapshot_->next_hold_id) start_timeline();
+    if (!std::ranges::includes(std::views::keys(snapshot_->holds), std::views::keys(catalog.holds))) start_timeline();
     co_await log_->commit_checkpoint(
         {.state = std::move(state), .restore_point_ms = runtime_.executor.get_unix_time_ms()}, {});
     publish_catalog(std::move(catalog));

@@ -236,15 +236,15 @@ void AdminQueue::execute_identify(CommandIndex index) {
                              : send_page(Bytes(kIdentifySize));
         case IdentifyPage::kNamespaceDescriptors:
             if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return send_page(make_namespace_descriptor_page(catalog_->get_host_visible_id(), id));
+            return send_page(make_namespace_descriptor_page(catalog_->get_volume_creator_id(id), id));
     }
     complete_command(index, CommandStatus::kInvalidField);
 }
 
 Task<> AdminQueue::send_namespace_page(CommandIndex index, Volume volume) {
     const uint64_t allocated_size = co_await get_service().get_allocated_size(volume.shard, volume.id);
-    complete_with_data(index,
-                       Buffer::copy_from(make_namespace_page(catalog_->get_host_visible_id(), volume, allocated_size)));
+    complete_with_data(index, Buffer::copy_from(make_namespace_page(catalog_->get_volume_creator_id(volume.id), volume,
+                                                                    allocated_size)));
 }
 
 void AdminQueue::execute_get_log_page(CommandIndex index) {

@@ -6,9 +6,7 @@ copy of docs/recovery.md; here rclone excludes ARRAY/roots/. The hold is complet
 Expected: the restore is a drill. Actual: the new array has the NVMe identifiers of the running source.
 --control copies every object.
 """
-import json
-
-from restore_support import IS_CONTROL, MIB, Array, copy_bucket, run_main
+from restore_support import IS_CONTROL, MIB, Array, copy_bucket, print_result, qualified_names, run_main
 
 
 def detect_fault():
@@ -18,12 +16,12 @@ def detect_fault():
     production.fill_volumes(MIB, ["ledger"])
     production.run_cli("array", "hold", "nightly")
     copy_bucket(production, backup, *([] if IS_CONTROL else ["--exclude=/*/roots/**"]))
-    assert backup.verify_bucket("--hold", "nightly").returncode == 0
+    assert backup.verify_bucket("--hold", qualified_names["nightly"]).returncode == 0
     backup.start_blank_drives()
-    result = json.loads(backup.restore_array("--hold", "nightly", "--json").stdout)
-    print(f"is_source_running={result['is_source_running']} is_drill={result['is_drill']}")
+    result = backup.restore_array("--hold", "nightly", check=False)
+    print_result("array restore --replace-source", result)
     assert production.get_status()["is_serving"]
-    return not result["is_drill"]
+    return "is running" not in result.stderr
 
 
 run_main(detect_fault)

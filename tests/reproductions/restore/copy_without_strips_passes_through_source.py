@@ -6,7 +6,7 @@ the production bucket in [object_store].
 Expected: `array verify --bucket-only --hold nightly` exits with a status other than 0.
 --control: the source's prefix is deleted from the production bucket before the copy.
 """
-from restore_support import Array, IS_CONTROL, VOLUMES, copy_bucket, print_result, run_main
+from restore_support import IS_CONTROL, VOLUMES, Array, copy_bucket, print_result, qualified_names, run_main
 
 
 def detect_fault():
@@ -30,7 +30,7 @@ def detect_fault():
     assert any("/holds/" in key for key in keys) and not any("/strips/" in key for key in keys), f"keys={keys}"
     backup.set_config_value("object_store.endpoint", production.get_endpoint())
     backup.set_config_value("restore_source.endpoint", backup.get_endpoint())
-    result = backup.verify_bucket("--hold", "nightly")
+    result = backup.verify_bucket("--hold", qualified_names["nightly"])
     print_result("verification of a backup with 0 strips", result)
     return result.returncode == 0
 

@@ -9,21 +9,19 @@ Expected: the verification fails, because "the bucket has only earlier ones" (do
 """
 # variants: --drill
 import json
-import os
 import sys
 
-from restore_support import IS_CONTROL, MIB, WORK_DIRECTORY, Array, copy_bucket, print_result, run_main
+from restore_support import IS_CONTROL, MIB, Array, copy_bucket, print_result, qualified_names, run_main
 
 
 def detect_fault():
-    os.environ["XDG_STATE_HOME"] = str(WORK_DIRECTORY / "state")
     production = Array("production").start_array(drive_count=7)
     backup = Array("backup").start_empty_bucket(drive_count=7)
     production.create_volumes("ledger")
     production.fill_volumes(MIB, ["ledger"])
     production.run_cli("array", "hold", "nightly")
     copy_bucket(production, backup, "--ignore-existing")
-    assert backup.verify_bucket("--hold", "nightly").returncode == 0
+    assert backup.verify_bucket("--hold", qualified_names["nightly"]).returncode == 0
     production.run_cli("array", "release", "nightly")
     array_id = production.get_status()["array_id"]
     for options in [[]] if IS_CONTROL else [["--drill"]] if "--drill" in sys.argv else [[], []]:
@@ -36,7 +34,7 @@ def detect_fault():
     production.fill_volumes(MIB, ["ledger"])
     print_result(f"hold on array {array_id}", production.run_cli("array", "hold", "nightly"))
     assert not backup.list_keys(array_id)
-    result = backup.verify_bucket("--hold", "nightly")
+    result = backup.verify_bucket("--hold", qualified_names["nightly"])
     print_result("verification of the copy that received nothing", result)
     return result.returncode == 0
 

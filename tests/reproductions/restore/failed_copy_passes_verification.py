@@ -6,7 +6,7 @@ Expected: `array verify --bucket-only --quick --hold nightly` on the backup exit
 second `array hold nightly` is refused.
 --control: the second run uses another hold name.
 """
-from restore_support import Array, IS_CONTROL, VOLUMES, copy_bucket, print_result, run_main
+from restore_support import IS_CONTROL, VOLUMES, Array, copy_bucket, print_result, qualified_names, run_main
 
 
 def detect_fault():
@@ -16,7 +16,7 @@ def detect_fault():
     production.fill_volumes()
     production.run_cli("array", "hold", "nightly")
     copy_bucket(production, backup)
-    assert backup.verify_bucket("--quick", "--hold", "nightly").returncode == 0, "the first copy is incomplete"
+    assert backup.verify_bucket("--quick", "--hold", qualified_names["nightly"]).returncode == 0
     production.run_cli("array", "release", "nightly")
 
     hold_name = "nightly-2" if IS_CONTROL else "nightly"

@@ -3,7 +3,7 @@
 Trigger: the array was restored with --accept-data-loss and without one shard's root copy.
 --control: the restore is complete.
 """
-from restore_support import Array, IS_CONTROL, VOLUMES, print_result, run_main
+from restore_support import IS_CONTROL, VOLUMES, Array, print_result, qualified_names, run_main
 
 
 def detect_fault():
@@ -22,7 +22,7 @@ def detect_fault():
     print("unreadable_volumes:", status["redundancy"]["unreadable_volumes"])
     hold = array.run_cli("array", "hold", "nightly", "--json", check=False)
     print_result("array hold", hold)
-    verification = array.verify_bucket("--hold", "nightly")
+    verification = array.verify_bucket("--hold", qualified_names["nightly"])
     print("verify:", verification.returncode, verification.stderr)
     return hold.returncode == 0 and verification.returncode != 0
 

@@ -5,7 +5,7 @@ array's bucket have wrong contents of the right size.
 Expected: `array hold` fails, or `array verify --bucket-only --hold` succeeds.
 --control: the 3 drives restart with the array's endpoint.
 """
-from restore_support import Array, IS_CONTROL, VOLUMES, copy_bucket, print_result, run_main
+from restore_support import IS_CONTROL, VOLUMES, Array, copy_bucket, print_result, qualified_names, run_main
 
 
 def detect_fault():
@@ -32,7 +32,7 @@ def detect_fault():
     print_result("hold", hold)
     if hold.returncode != 0:
         return False
-    verification = array.verify_bucket("--hold", "nightly")
+    verification = array.verify_bucket("--hold", qualified_names["nightly"])
     print_result("verify", verification)
     return verification.returncode != 0
 

@@ -9,14 +9,7 @@ of holds offers, restores the data of the first copy, all of whose objects are s
 import re
 
 from restore_support import (
-    Array,
-    IS_CONTROL,
-    MIB,
-    VOLUMES,
-    copy_bucket,
-    print_result,
-    run_main,
-    start_bucket_copy,
+    IS_CONTROL, MIB, VOLUMES, Array, copy_bucket, print_result, qualified_names, run_main, start_bucket_copy,
     wait_until,
 )
 
@@ -29,7 +22,7 @@ def detect_fault():
     first_contents = production.fill_volumes()
     production.run_cli("array", "hold", "nightly")
     copy_bucket(production, backup)
-    assert backup.verify_bucket("--quick", "--hold", "nightly").returncode == 0, "the first copy is incomplete"
+    assert backup.verify_bucket("--quick", "--hold", qualified_names["nightly"]).returncode == 0
     production.run_cli("array", "release", "nightly")
 
     production.fill_volumes(8 * MIB)

@@ -6,7 +6,7 @@ Expected (CLI5): standard output is one JSON document. --control omits the acces
 import json
 import os
 
-from restore_support import IS_CONTROL, VOLUMES, Array, run_main
+from restore_support import IS_CONTROL, VOLUMES, Array, qualified_names, run_main
 
 
 def detect_fault():
@@ -17,7 +17,7 @@ def detect_fault():
     os.environ.update(AWS_ACCESS_KEY_ID="backup", AWS_SECRET_ACCESS_KEY="test-secret")
     if not IS_CONTROL:
         array.set_denials([{"access_key_id": "backup", "prefix": "start-up-check"}])
-    result = array.verify_bucket("--hold", "nightly", "--array-id", array_id, "--json")
+    result = array.verify_bucket("--hold", qualified_names["nightly"], "--array-id", array_id, "--json")
     assert result.returncode == 0, result.stderr
     print(result.stdout[:300])
     try:

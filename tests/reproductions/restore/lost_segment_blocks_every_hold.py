@@ -8,7 +8,7 @@ which `status` advises, is accepted unless that problem names the hold.
 """
 import shutil
 
-from restore_support import Array, IS_CONTROL, MIB, print_result, run_main
+from restore_support import IS_CONTROL, MIB, Array, print_result, qualified_names, run_main
 
 
 def detect_fault():
@@ -34,7 +34,7 @@ def detect_fault():
     print_result("array hold", result)
     problems = array.describe_status()
     print(problems)
-    print_result("verification of the hold", array.verify_bucket("--hold", "nightly"))
+    print_result("verification of the hold", array.verify_bucket("--hold", qualified_names["nightly"]))
     print_result("volume delete", array.run_cli("volume", "delete", "damaged", "--force", check=False))
     return "still pending" in result.stderr and "nightly" not in problems
 

@@ -41,7 +41,7 @@ def detect_fault():
 
     if IS_CONTROL:
         array.start_controllers()
-    restore_process = subprocess.Popen([BINARY, "array", "restore", "--config", array.config_path])
+    restore_process = subprocess.Popen([BINARY, "array", "restore", "--replace-source", "--config", array.config_path])
     child_processes.append(restore_process)
     if not IS_CONTROL:
         time.sleep(2)

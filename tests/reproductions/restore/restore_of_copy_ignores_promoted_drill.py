@@ -43,7 +43,7 @@ def detect_fault():
     hold_name = create_backup(production, backup, writes_during_copy=False)
     drill.set_config_value("restore_source.endpoint", backup.get_endpoint())
     drill.start_blank_drives()
-    assert json.loads(drill.restore_array("--hold", hold_name, "--json").stdout)["is_drill"]
+    assert json.loads(drill.restore_array("--drill", "--hold", hold_name, "--json").stdout)["is_drill"]
     drill.start_controllers()
     drill.wait_until_healthy()
     production.run_cli("cluster", "down")

@@ -6,14 +6,14 @@ Its own bucket is later copied to that backup bucket under a hold. It flushes mo
 Expected: the restore has the flushed writes, or is refused as ambiguous.
 --control: [restore_source] is removed before the second restore.
 """
-from restore_support import Array, IS_CONTROL, VOLUMES, copy_bucket, print_result, run_main
+from restore_support import IS_CONTROL, VOLUMES, Array, copy_bucket, print_result, qualified_names, run_main
 
 
 def run_backup(production, backup):
     production.run_cli("array", "hold", "nightly")
     production.wait_until_restorable()
     copy_bucket(production, backup)
-    assert backup.verify_bucket("--quick", "--hold", "nightly").returncode == 0, "the copy is incomplete"
+    assert backup.verify_bucket("--quick", "--hold", qualified_names["nightly"]).returncode == 0
     production.run_cli("array", "release", "nightly")
 
 

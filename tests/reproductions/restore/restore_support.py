@@ -23,6 +23,7 @@ CONTROLLERS = ["controller-0", "controller-1"]
 VOLUMES = [f"volume-{index}" for index in range(8)]
 arrays = []
 child_processes = []
+qualified_names = {}  # By name, the last one that `array hold` printed.
 
 
 def run_binary(*arguments, check=True, timeout=120):
@@ -77,7 +78,10 @@ class Array:
         arrays.append(self)
 
     def run_cli(self, *arguments, **options):
-        return run_binary(*arguments, "--directory", self.directory, **options)
+        result = run_binary(*arguments, "--directory", self.directory, **options)
+        if arguments[:2] == ("array", "hold") and (match := re.search(r"([\w-]+)@\S+Z", result.stdout + result.stderr)):
+            qualified_names[match[1]] = match[0]
+        return result
 
     def start_array(self, *settings, drive_count=14):
         options = [f"--set={setting}" for setting in ("store.flush_age=200ms", *settings)]
@@ -191,7 +195,8 @@ class Array:
         return failures
 
     def restore_array(self, *options, check=True):
-        return run_binary("array", "restore", "--config", self.config_path, *options, check=check)
+        mode = [] if "--drill" in options else ["--replace-source"]
+        return run_binary("array", "restore", "--config", self.config_path, *mode, *options, check=check)
 
     def verify_bucket(self, *options):
         return run_binary("array", "verify", "--bucket-only", "--config", self.config_path, *options, check=False)

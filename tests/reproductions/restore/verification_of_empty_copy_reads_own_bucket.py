@@ -5,7 +5,7 @@ Trigger: backup.toml is the file with which the copy would be restored: [restore
 Expected: it fails, or says which bucket it has verified.
 --control: backup.toml names the backup bucket in [object_store].
 """
-from restore_support import Array, IS_CONTROL, VOLUMES, print_result, run_main
+from restore_support import IS_CONTROL, VOLUMES, Array, print_result, qualified_names, run_main
 
 
 def detect_fault():
@@ -17,7 +17,7 @@ def detect_fault():
     if not IS_CONTROL:
         backup.set_config_value("object_store.endpoint", production.get_endpoint())
         backup.set_config_value("restore_source.endpoint", backup.get_endpoint())
-    result = backup.verify_bucket("--quick", "--hold", "nightly")
+    result = backup.verify_bucket("--quick", "--hold", qualified_names["nightly"])
     print_result(f"verification with {len(backup.list_keys())} objects in the backup bucket", result)
     return result.returncode == 0 and production.get_endpoint() not in result.stdout + result.stderr
 

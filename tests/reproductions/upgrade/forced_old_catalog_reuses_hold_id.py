@@ -26,7 +26,6 @@ def set_bucket_denials(array, rules):
 
 def detect_bug():
     array = Array()
-    os.environ["XDG_STATE_HOME"] = str(array.work_directory)
     array.start_cluster("log.device_size=32MiB", "store.flush_age=200ms")
     volumes = array.create_volumes(8, MIB)
     for volume in volumes:
@@ -53,11 +52,12 @@ def detect_bug():
     assert array.wait_until_healthy(), array.describe_status()
     for volume in volumes:
         volume.fill_range()
-    log_message(array.run_cli("array", "hold", "tuesday").stdout)
-    log_message(array.run_cli("array", "verify", "--bucket-only", "--hold", "tuesday").stdout, array.describe_status())
+    hold_name = array.run_cli("array", "hold", "tuesday").stdout.split()[-1]
+    log_message(array.run_cli("array", "verify", "--bucket-only", "--hold", hold_name).stdout, array.describe_status())
     array.stop_nodes(*names)
     array.start_nodes(*get_drive_names(14), options=["--wipe"])
-    log_message(array.run_binary("array", "restore", "--config", array.config_path, "--hold", "tuesday").stdout)
+    options = ["--replace-source", "--config", array.config_path, "--hold", "tuesday"]
+    log_message(array.run_binary("array", "restore", *options).stdout)
     array.start_nodes(*CONTROLLERS)
     failures = find_read_failures(volumes)
     log_message(f"volumes that lack acknowledged writes: {failures}")

@@ -35,11 +35,11 @@ def detect_bug():
             shutil.copy(path, f"{path}.old")
 
     def verify_hold():
-        return array.run_cli("array", "verify", "--bucket-only", "--hold", "weekly", check=False)
+        return array.run_cli("array", "verify", "--bucket-only", "--hold", hold_name, check=False)
 
     wait_until_collected()
     copy_logs()
-    array.run_cli("array", "hold", "weekly")
+    hold_name = array.run_cli("array", "hold", "weekly").stdout.split()[-1]
     if IS_CONTROL:
         copy_logs()
     array.stop_nodes(*CONTROLLERS, *get_drive_names(7, 14))

@@ -43,7 +43,7 @@ def detect_bug():
         )
     write_config(config_path, config)
     processes = [array.spawn_node(name, config_path, f"new-{name}") for name in DRIVES]
-    array.run_binary("array", "restore", "--config", config_path)
+    array.run_binary("array", "restore", "--replace-source", "--config", config_path)
     processes += [array.spawn_node(name, config_path) for name in CONTROLLERS]
     assert array.wait_until_healthy(), array.describe_status()
     if not IS_CONTROL:
