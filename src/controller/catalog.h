@@ -207,9 +207,8 @@ struct Catalog {
     VDARRAY_TAGGED_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
                           must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
                           creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes,
-                          min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions)
-||||||| parent of 6b749cb (Require the operator's intent where a restore guessed it)
-                          min_base_version, recent_grants, volume_creator_ids)
+                          min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions,
+                          volume_creator_ids)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.
