@@ -1,36 +1,25 @@
 """A small local array for the reproductions. Exit status 2 means a set-up error. Needs python3-libnbd."""
-import http.client
-import http.server
+import functools
 import json
 import os
 import re
 import shutil
 import subprocess
-import sys
 import tempfile
 import threading
 import time
-import traceback
 from pathlib import Path
 
+import common
 import nbd
+from common import BASE_PORT, BINARY, DRIVES, MIB, VOLUMES, poll_until, read_data, write_data  # noqa: F401
 
-MIB = 2**20
-BINARY = os.path.abspath(os.environ.get("VDARRAY", "build/release/vdarray"))
-BASE_PORT = int(os.environ.get("VDARRAY_BASE_PORT", 25000))
 WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="field-", dir="/dev/shm"))
 ARRAY_DIRECTORY = WORK_DIRECTORY / "array"
 CONFIG_PATH = ARRAY_DIRECTORY / "vdarray.toml"
-VOLUMES = [f"volume-{index}" for index in range(8)]
 child_processes = []
 BUCKET_DIRECTORY = ARRAY_DIRECTORY / "object-store"
-DRIVES = [f"drive-{index:02}" for index in range(14)]
-
-
-def run_binary(*arguments, check=True):
-    result = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=90)
-    assert not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
-    return result
+run_binary = functools.partial(common.run_binary, timeout=90)
 
 
 def run_cli(*arguments, check=True):
@@ -55,35 +44,11 @@ def get_status():
 
 def describe_status():
     status = get_status()
-    problems = [f"{problem['description']} ({problem['action']})" for problem in status["problems"]]
-    return f"health={status['health']} problems={problems}"
-
-
-def poll_until(handle, predicate, timeout):
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"no NBD reply within {timeout} s")
-        handle.poll(50)
+    return f"health={status['health']} problems={common.list_problems(status)}"
 
 
 def open_volume(volume, controller_index=0, timeout=10):
-    handle = nbd.NBD()
-    handle.aio_connect_uri(f"nbd://127.0.0.1:{BASE_PORT + controller_index}/{volume}")
-    poll_until(handle, handle.aio_is_ready, timeout)
-    return handle
-
-
-def write_data(handle, data, offset=0, timeout=10):
-    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
-    poll_until(handle, lambda: handle.aio_command_completed(cookie), timeout)
-
-
-def read_data(handle, length, offset=0, timeout=10):
-    buffer = nbd.Buffer(length)
-    cookie = handle.aio_pread(buffer, offset)
-    poll_until(handle, lambda: handle.aio_command_completed(cookie), timeout)
-    return bytes(buffer.to_bytearray())
+    return common.open_export(BASE_PORT + controller_index, volume, timeout)
 
 
 def fill_volumes(offset=0, length=2 * MIB):
@@ -94,15 +59,7 @@ def fill_volumes(offset=0, length=2 * MIB):
 
 
 def find_read_failures(contents, offset=0):
-    failures = {}
-    for volume, expected in contents.items():
-        try:
-            actual = read_data(open_volume(volume), len(expected), offset)
-            if actual != expected:
-                failures[volume] = "wrong data" if any(actual) else "zeros"
-        except (nbd.Error, TimeoutError) as error:
-            failures[volume] = error.errno or str(error)
-    return failures
+    return common.compare_contents(contents, lambda volume, length: read_data(open_volume(volume), length, offset))
 
 
 class VolumeWriter(threading.Thread):
@@ -145,20 +102,14 @@ def stop_writers(writers):
     return {writer.volume: bytes(writer.acknowledged_data) for writer in writers if writer.acknowledged_data}
 
 
-def run_main(detect_fault):
-    try:
-        exit_code = 1 if detect_fault() else 0
-    except Exception:
-        traceback.print_exc()
-        exit_code = 2
-    finally:
-        for process in child_processes:
-            process.kill()
-            process.wait()
-        run_cli("cluster", "down", check=False)
-        shutil.rmtree(WORK_DIRECTORY)
-    print(["PASS", "FAIL", "SETUP ERROR"][exit_code])
-    sys.exit(exit_code)
+def remove_array():
+    common.kill_processes(child_processes)
+    run_cli("cluster", "down", check=False)
+    shutil.rmtree(WORK_DIRECTORY)
+
+
+def run_main(detect_bug):
+    common.run_reproduction(detect_bug, remove_array)
 
 
 def read_log(name):
@@ -174,55 +125,28 @@ def get_node(name):
     return next(node for node in nodes if node["name"] == name)
 
 
-class ProxyHandler(http.server.BaseHTTPRequestHandler):
-    """Answers with server.intercept_request(method, target), or forwards to the stand-in if that returns None."""
-
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-
-    def handle_request(self):
-        request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        headers = {"Range": self.headers["Range"]} if "Range" in self.headers else {}
-        status_code, body = self.server.intercept_request(self.command, self.path) or send_to_stand_in(
-            self.command, self.path, request_body, headers
-        )
-        self.send_response(status_code)
-        self.send_header("Content-Length", len(body))
-        self.end_headers()
-        self.wfile.write(body)
-
-    do_GET = do_PUT = do_POST = do_DELETE = handle_request
-
-    def log_message(self, *arguments):
-        pass
-
-
 def send_to_stand_in(method, target, body=b"", headers=None):
-    connection = http.client.HTTPConnection("127.0.0.1", get_node("object-store")["s3_port"], timeout=10)
-    try:
-        connection.request(method, target, body, headers or {})
-        response = connection.getresponse()
-        return response.status, response.read()
-    finally:
-        connection.close()
+    response, data = common.send_http_request(get_node("object-store")["s3_port"], method, target, body, headers)
+    return response.status, data
 
 
 def start_proxy(intercept_request):
-    http.server.ThreadingHTTPServer.request_queue_size = 1024
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", BASE_PORT + 100), ProxyHandler)
-    server.intercept_request = intercept_request
-    server.handle_error = lambda *arguments: None  # Stopped nodes reset their connections.
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    return f"http://127.0.0.1:{BASE_PORT + 100}"
+    """The proxy answers with intercept_request(method, target), or forwards to the stand-in if that returns None."""
+
+    def handle_request(handler, request_body):
+        headers = {"Range": handler.headers["Range"]} if "Range" in handler.headers else {}
+        status_code, body = intercept_request(handler.command, handler.path) or send_to_stand_in(
+            handler.command, handler.path, request_body, headers
+        )
+        return status_code, {"Date": handler.date_time_string()}, body
+
+    return common.start_http_proxy(BASE_PORT + 100, handle_request)
 
 
 def sum_metric(metric, node_names):
     total = 0
     for name in node_names:
-        connection = http.client.HTTPConnection("127.0.0.1", get_node(name)["admin_port"], timeout=5)
-        connection.request("GET", "/metrics")
-        text = connection.getresponse().read().decode()
-        connection.close()
+        text = common.send_http_request(get_node(name)["admin_port"], "GET", "/metrics", timeout=5)[1].decode()
         total += sum(map(float, re.findall(rf"^vdarray_{metric}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))
     return int(total)
 

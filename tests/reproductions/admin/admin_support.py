@@ -1,14 +1,12 @@
 """Helpers for the admin API and the bucket of the array that field.py starts."""
 import http.client
-import http.server
 import json
 import os
 import socket
 import subprocess
-import threading
-import time
 
 import field
+from common import send_http_request, start_http_proxy, wait_until
 
 PROXY_PORT, STAND_IN_PORT = field.BASE_PORT + 100, field.BASE_PORT + 101
 
@@ -62,16 +60,6 @@ def wait_until_healthy(timeout="60s"):
     field.run_cli("status", "--wait-until-healthy", timeout)
 
 
-def wait_until(predicate, timeout, interval=0.1):
-    """Returns False if predicate is still false after timeout seconds."""
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(interval)
-    return True
-
-
 def is_listening(port):
     with socket.socket() as connection:
         return connection.connect_ex(("127.0.0.1", port)) == 0
@@ -116,46 +104,23 @@ def start_stand_in(*options):
     assert wait_until(lambda: is_listening(STAND_IN_PORT), 10), "the stand-in does not listen"
 
 
-class BucketProxyHandler(http.server.BaseHTTPRequestHandler):
-    """Answers with the status code, headers and body of server.intercept_request(handler). None forwards."""
-
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-
-    def forward_request(self, request_body):
-        connection = http.client.HTTPConnection("127.0.0.1", STAND_IN_PORT, timeout=10)
-        try:
-            connection.request(self.command, self.path, request_body, dict(self.headers))
-            response = connection.getresponse()
-            headers = {name: value for name, value in response.getheaders() if name.lower() != "content-length"}
-            return response.status, headers, response.read()
-        finally:
-            connection.close()
-
-    def handle_request(self):
-        request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        status_code, headers, body = self.server.intercept_request(self) or self.forward_request(request_body)
-        self.send_response_only(status_code)
-        for name, value in (headers | {"Content-Length": len(body)}).items():
-            self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(body)
-
-    do_GET = do_PUT = do_POST = do_DELETE = handle_request
-
-    def log_message(self, *arguments):
-        pass
+def forward_request(handler, request_body):
+    request_headers = dict(handler.headers)
+    response, body = send_http_request(STAND_IN_PORT, handler.command, handler.path, request_body, request_headers)
+    headers = {name: value for name, value in response.getheaders() if name.lower() != "content-length"}
+    return response.status, headers, body
 
 
-def start_bucket_proxy(intercept_request):
-    """Starts a stand-in behind a reverse proxy, and returns the setting for the array."""
+def start_bucket_proxy(intercept_request, forward_request=forward_request):
+    """Starts a stand-in behind a reverse proxy, and returns the setting for the array.
+
+    The proxy answers with the status code, headers and body of intercept_request(handler). None forwards the request.
+    """
     start_stand_in()
-    http.server.ThreadingHTTPServer.request_queue_size = 1024
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", PROXY_PORT), BucketProxyHandler)
-    server.intercept_request = intercept_request
-    server.handle_error = lambda *arguments: None  # Stopped nodes reset their connections.
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    return f"object_store.endpoint=http://127.0.0.1:{PROXY_PORT}"
+    url = start_http_proxy(
+        PROXY_PORT, lambda handler, body: intercept_request(handler) or forward_request(handler, body)
+    )
+    return f"object_store.endpoint={url}"
 
 
 def create_certificate(name, alternative_names):

@@ -19,11 +19,10 @@ IS_CONTROL = "--control" in sys.argv
 HAS_SIZE_FILTER = "--size-filter" in sys.argv
 expiring_paths = []
 rule_enabled = threading.Event()
-forward_request = admin_support.BucketProxyHandler.forward_request
 
 
 def forward_with_expiration(handler, request_body):
-    status_code, headers, body = forward_request(handler, request_body)
+    status_code, headers, body = admin_support.forward_request(handler, request_body)
     is_match = ("/probes/" if IS_CONTROL else "/strips/") in handler.path
     if HAS_SIZE_FILTER:
         is_match = len(request_body) > 131072
@@ -38,10 +37,10 @@ def count_firing_series():
 
 
 def detect_fault():
-    admin_support.BucketProxyHandler.forward_request = forward_with_expiration
     if HAS_SIZE_FILTER:
         rule_enabled.set()
-    result = field.start_array(admin_support.start_bucket_proxy(lambda handler: None), check=False)
+    endpoint_setting = admin_support.start_bucket_proxy(lambda handler: None, forward_with_expiration)
+    result = field.start_array(endpoint_setting, check=False)
     if result.returncode != 0:
         assert "lifecycle" in result.stderr or "expir" in result.stderr, result.stderr
         return False

@@ -3,8 +3,6 @@ nft.
 
 Each node runs under its own group id, by which nftables marks the connections that the node opens.
 """
-import http.client
-import json
 import os
 import random
 import shutil
@@ -15,23 +13,19 @@ import tempfile
 import threading
 import time
 import tomllib
-import traceback
 from pathlib import Path
 
+import common
 import nbd
+from common import BASE_PORT, BINARY, CONTROLLERS, MIB
 
-BINARY = os.path.abspath(os.environ.get("VDARRAY", "build/release/vdarray"))
-BASE_PORT = int(os.environ.get("VDARRAY_BASE_PORT", 11000))
-CONTROLLERS = ["controller-0", "controller-1"]
 BUCKET = "object-store"
 NODE_NAMES = [*CONTROLLERS, BUCKET, *(f"drive-{index:02}" for index in range(56))]
-MIB = 2**20
 
 
 def enter_network_namespace():
     """Runs this program again in a new network namespace, and exits with its status."""
     if os.environ.get("HISTORY_NAMESPACE"):
-        signal.signal(signal.SIGTERM, lambda *arguments: sys.exit(2))
         return
     namespace = f"history-{os.getpid()}"
     if subprocess.run(["ip", "netns", "add", namespace]).returncode:
@@ -103,33 +97,20 @@ class Array:
         return [name for index in range(self.drive_group_count) for name in get_group_drives(index)]
 
     def run_cli(self, *arguments, check=True):
-        command = [BINARY, *map(str, arguments), "--directory", self.directory]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
-        assert not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
-        return result
+        return common.run_binary(*arguments, "--directory", self.directory, check=check)
 
     def get_controller_status(self, index, timeout=1):
-        connection = http.client.HTTPConnection("127.0.0.1", BASE_PORT + 4 + index, timeout=timeout)
-        try:
-            connection.request("GET", "/v1/status", headers={"Authorization": f"Bearer {self.token}"})
-            response = connection.getresponse()
-            return json.loads(response.read()) if response.status == 200 else None
-        except (OSError, http.client.HTTPException):
-            return None
-        finally:
-            connection.close()
+        return common.fetch_status(BASE_PORT + 4 + index, self.token, timeout)
 
     def get_status(self):
         statuses = filter(None, map(self.get_controller_status, range(2)))
         return max(statuses, key=lambda status: status["is_serving"], default=None)
 
     def wait_until_redundant(self, timeout):
-        deadline = time.monotonic() + timeout
-        while time.monotonic() < deadline:
-            if all((self.get_controller_status(index) or {}).get("is_redundant") for index in range(2)):
-                return True
-            time.sleep(0.2)
-        return False
+        def is_redundant():
+            return all((self.get_controller_status(index) or {}).get("is_redundant") for index in range(2))
+
+        return common.wait_until(is_redundant, timeout, interval=0.2)
 
     def start_nodes(self, *names):
         for name in names:
@@ -154,11 +135,7 @@ class Array:
                 )
 
     def kill_nodes(self, *names):
-        processes = [self.processes.pop(name) for name in names if name in self.processes]
-        for process in processes:
-            process.kill()
-        for process in processes:
-            process.wait()
+        common.kill_processes([self.processes.pop(name) for name in names if name in self.processes])
         self.paused_nodes -= set(names)
 
     def pause_nodes(self, *names):
@@ -279,12 +256,5 @@ class Client(threading.Thread):
 
 
 def run_main(detect_bug):
-    """Exits with 1 if detect_bug(is_control) returns True, with 0 if it returns False, and with 2 if it raises."""
     enter_network_namespace()
-    try:
-        exit_code = int(bool(detect_bug("--control" in sys.argv)))
-    except Exception:
-        traceback.print_exc()
-        exit_code = 2
-    print(["PASS", "FAIL", "SETUP ERROR"][exit_code])
-    sys.exit(exit_code)
+    common.run_reproduction(lambda: detect_bug(common.IS_CONTROL))

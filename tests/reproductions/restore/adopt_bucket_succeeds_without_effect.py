@@ -5,6 +5,7 @@ Expected: the advised command is refused, or the new bucket receives strips.
 --control: 3 drives have the previous file.
 """
 import time
+from common import wait_until
 from restore_support import Array, CONTROLLERS, IS_CONTROL, VOLUMES, print_result, run_main
 
 
@@ -26,7 +27,7 @@ def detect_fault():
     print_result("adopt-bucket", result)
     if result.returncode != 0:
         return False
-    time.sleep(20)
+    wait_until(lambda: any("/strips/" in key for key in new_bucket.list_keys()), timeout=20)
     strip_count = sum("/strips/" in key for key in new_bucket.list_keys())
     print(f"strip_count={strip_count} wrong_bucket_nodes={array.get_status()['redundancy']['wrong_bucket_nodes']}")
     return strip_count == 0

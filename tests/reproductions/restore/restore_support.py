@@ -1,35 +1,24 @@
 """Local arrays, bucket access and NBD I/O for the restore scripts. Needs python3-libnbd, and rclone for copy_bucket."""
-import http.client
+import functools
 import json
 import os
 import re
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import time
-import traceback
 from pathlib import Path
 
-import nbd
+import common
+from common import BASE_PORT, BINARY, CONTROLLERS, IS_CONTROL, KIB, MIB, VOLUMES, poll_until, run_binary  # noqa: F401
 
-KIB, MIB = 2**10, 2**20
-BINARY = os.path.abspath(os.environ.get("VDARRAY", "build/release/vdarray"))
-BASE_PORT = int(os.environ.get("VDARRAY_BASE_PORT", 19000))
 WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="restore-", dir="/dev/shm"))
-IS_CONTROL = "--control" in sys.argv
-CONTROLLERS = ["controller-0", "controller-1"]
-VOLUMES = [f"volume-{index}" for index in range(8)]
 arrays = []
 child_processes = []
 qualified_names = {}  # By name, the last one that `array hold` printed.
-
-
-def run_binary(*arguments, check=True, timeout=120):
-    result = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
-    assert not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
-    return result
+write_data = functools.partial(common.write_data, timeout=30)
+read_data = functools.partial(common.read_data, timeout=30)
 
 
 def print_result(title, result):
@@ -39,32 +28,9 @@ def print_result(title, result):
 
 
 def wait_until(predicate, description, timeout=60, interval=0.2):
-    deadline = time.monotonic() + timeout
-    while not (value := predicate()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"condition not met within {timeout} s: {description}")
-        time.sleep(interval)
+    if not (value := common.wait_until(predicate, timeout, interval)):
+        raise TimeoutError(f"condition not met within {timeout} s: {description}")
     return value
-
-
-def poll_until(handle, predicate, timeout):
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"no NBD reply within {timeout} s")
-        handle.poll(50)
-
-
-def write_data(handle, data, offset=0, timeout=30):
-    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
-    poll_until(handle, lambda: handle.aio_command_completed(cookie), timeout)
-
-
-def read_data(handle, length, offset=0, timeout=30):
-    buffer = nbd.Buffer(length)
-    cookie = handle.aio_pread(buffer, offset)
-    poll_until(handle, lambda: handle.aio_command_completed(cookie), timeout)
-    return bytes(buffer.to_bytearray())
 
 
 class Array:
@@ -165,17 +131,13 @@ class Array:
 
     def describe_status(self):
         status = self.get_status()
-        problems = [f"{problem['description']} ({problem['action']})" for problem in status["problems"]]
-        return f"health={status['health']} problems={problems}"
+        return f"health={status['health']} problems={common.list_problems(status)}"
 
     def create_volumes(self, *names, size="64MiB"):
         self.run_cli("volume", "create", *names, "--size", size)
 
     def open_volume(self, volume, controller_index=0, timeout=10):
-        handle = nbd.NBD()
-        handle.aio_connect_uri(f"nbd://127.0.0.1:{self.base_port + controller_index}/{volume}")
-        poll_until(handle, handle.aio_is_ready, timeout)
-        return handle
+        return common.open_export(self.base_port + controller_index, volume, timeout)
 
     def fill_volumes(self, length=MIB, volumes=VOLUMES):
         contents = {volume: os.urandom(length) for volume in volumes}
@@ -184,15 +146,7 @@ class Array:
         return contents
 
     def find_read_failures(self, contents):
-        failures = {}
-        for volume, expected in contents.items():
-            try:
-                actual = read_data(self.open_volume(volume), len(expected))
-                if actual != expected:
-                    failures[volume] = "wrong data" if any(actual) else "zeros"
-            except (nbd.Error, TimeoutError) as error:
-                failures[volume] = error.errno or str(error)
-        return failures
+        return common.compare_contents(contents, lambda volume, length: read_data(self.open_volume(volume), length))
 
     def restore_array(self, *options, check=True):
         mode = [] if "--drill" in options else ["--replace-source"]
@@ -202,11 +156,8 @@ class Array:
         return run_binary("array", "verify", "--bucket-only", "--config", self.config_path, *options, check=False)
 
     def send_bucket_request(self, method, target, body=b""):
-        connection = http.client.HTTPConnection("127.0.0.1", self.get_node("object-store")["s3_port"], timeout=20)
-        connection.request(method, target, body)
-        response = connection.getresponse()
-        data = response.read()
-        connection.close()
+        port = self.get_node("object-store")["s3_port"]
+        response, data = common.send_http_request(port, method, target, body, timeout=20)
         assert response.status < 300, f"{method} {target} returned status={response.status}"
         return data
 
@@ -256,19 +207,12 @@ def copy_bucket(source, destination, *flags):
     start_bucket_copy(source, destination, *flags).wait(timeout=120)
 
 
-def run_main(detect_fault):
-    signal.signal(signal.SIGTERM, lambda *arguments: sys.exit(2))
-    try:
-        exit_code = 1 if detect_fault() else 0
-    except Exception:
-        traceback.print_exc()
-        exit_code = 2
-    finally:
-        for process in child_processes:
-            process.kill()
-            process.wait()
-        for array in arrays:
-            array.run_cli("cluster", "down", check=False)
-        shutil.rmtree(WORK_DIRECTORY)
-    print(["PASS", "FAIL", "SETUP ERROR"][exit_code])
-    sys.exit(exit_code)
+def remove_arrays():
+    common.kill_processes(child_processes)
+    for array in arrays:
+        array.run_cli("cluster", "down", check=False)
+    shutil.rmtree(WORK_DIRECTORY)
+
+
+def run_main(detect_bug):
+    common.run_reproduction(detect_bug, remove_arrays)

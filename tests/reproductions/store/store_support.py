@@ -2,13 +2,12 @@
 import contextlib
 import errno
 import os
-import time
 
 import field
 import nbd
+from common import CONTROLLERS, wait_until  # noqa: F401
 
 BLOCK_SIZE = 4096
-CONTROLLERS = ["controller-0", "controller-1"]
 
 
 def discard_ranges(handle, ranges, queue_depth=256, timeout=120):
@@ -26,16 +25,6 @@ def discard_ranges(handle, ranges, queue_depth=256, timeout=120):
             field.poll_until(handle, lambda: handle.aio_in_flight() < queue_depth // 2, timeout)
     field.poll_until(handle, lambda: handle.aio_in_flight() == 0, timeout)
     assert not error_numbers, f"{len(error_numbers)} discards failed, the first with errno={error_numbers[0]}"
-
-
-def wait_until(predicate, timeout, interval=0.2):
-    """Returns False if `predicate` is still false after `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(interval)
-    return True
 
 
 def wait_until_healthy(timeout=60):

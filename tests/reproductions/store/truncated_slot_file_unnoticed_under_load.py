@@ -13,6 +13,7 @@ import threading
 import time
 
 import field
+from common import wait_until
 
 TRUNCATED_DRIVES = ["drive-00", "drive-08"]
 
@@ -50,23 +51,22 @@ def detect_fault():
     time.sleep(2)
     stop_event.set()
     writer.join()
-    time.sleep(30)
 
-    unnoticed_drives = []
-    for drive in field.get_status()["drives"]:
-        name = drive["name"]
-        if name not in slot_files:
-            continue
-        allocated_bytes = slot_files[name].stat().st_blocks * 512
-        is_reopened = "opening it again" in field.read_log(name)
-        refilled_bytes = field.sum_metric("strip_refilled_bytes_total", [name])
-        print(
-            f"{name}: is_reopened={is_reopened} refilled_bytes={refilled_bytes} "
-            f"disk_used_bytes={drive['disk_used_bytes']} allocated_bytes={allocated_bytes}"
-        )
-        if allocated_bytes < 0.9 * drive["disk_used_bytes"]:
-            unnoticed_drives.append(name)
-    print("30 s after the truncation:", field.describe_status())
+    def list_unnoticed_drives():
+        return [
+            (name, allocated_bytes, drive["disk_used_bytes"])
+            for drive in field.get_status()["drives"]
+            if (name := drive["name"]) in slot_files
+            and (allocated_bytes := slot_files[name].stat().st_blocks * 512) < 0.9 * drive["disk_used_bytes"]
+        ]
+
+    def is_refilled():
+        are_reopened = all("opening it again" in field.read_log(name) for name in slot_files)
+        return are_reopened and field.get_status()["is_redundant"] and not list_unnoticed_drives()
+
+    wait_until(is_refilled, 30, interval=0.5)
+    unnoticed_drives = list_unnoticed_drives()
+    print("name, allocated_bytes and disk_used_bytes:", unnoticed_drives, field.describe_status())
     print("array verify:", field.run_cli("array", "verify", check=False).stdout.strip())
     return bool(unnoticed_drives)
 

@@ -1,6 +1,5 @@
 """A local array with process and network faults, and a minimal NBD client. Partitions need root, nft and ip."""
 import ctypes
-import http.client
 import json
 import os
 import shutil
@@ -8,19 +7,14 @@ import signal
 import socket
 import struct
 import subprocess
-import sys
 import tempfile
-import time
 import tomllib
-import traceback
 from pathlib import Path
 
-BINARY = os.path.abspath(os.environ.get("VDARRAY", "build/release/vdarray"))
-BASE_PORT = int(os.environ.get("VDARRAY_BASE_PORT", 13000))
-CONTROLLERS = ["controller-0", "controller-1"]
-DRIVES = [f"drive-{index:02}" for index in range(14)]
+import common
+from common import BASE_PORT, BINARY, CONTROLLERS, DRIVES, KIB, MIB  # noqa: F401
+
 OBJECT_STORE = "object-store"
-KIB, MIB = 2**10, 2**20
 CLONE_NEWNET = 0x40000000
 # All nodes have one address, so each controller runs with its own group id, which marks the connections that it opens.
 GROUP_IDS = dict(zip(CONTROLLERS, (61000, 61001)))
@@ -50,10 +44,8 @@ def enter_network_namespace():
 
 
 def wait_until(predicate, timeout, description):
-    deadline = time.monotonic() + timeout
-    while not (result := predicate()):
-        assert time.monotonic() < deadline, f"timeout of {timeout} s: {description}"
-        time.sleep(0.05)
+    result = common.wait_until(predicate, timeout, interval=0.05)
+    assert result, f"timeout of {timeout} s: {description}"
     return result
 
 
@@ -65,11 +57,8 @@ class Array:
         self.processes = {}
         self.has_namespace = False
 
-    def run_cli(self, *arguments, check=True, timeout=120):
-        command = [BINARY, *map(str, arguments), "--directory", self.directory]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
-        assert not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
-        return result
+    def run_cli(self, *arguments, **options):
+        return common.run_binary(*arguments, "--directory", self.directory, **options)
 
     def start(self, *settings, use_namespace=False):
         """Creates the array, and restarts its nodes as child processes."""
@@ -148,23 +137,14 @@ class Array:
         run_nft("flush chain inet partition drops\n")
 
     def get_status(self, controller):
-        """Returns None if the controller does not answer."""
-        connection = http.client.HTTPConnection("127.0.0.1", self.nodes[controller]["admin_port"], timeout=3)
-        try:
-            connection.request("GET", "/v1/status", headers={"Authorization": f"Bearer {self.token}"})
-            response = connection.getresponse()
-            return json.loads(response.read()) if response.status == 200 else None
-        except (OSError, http.client.HTTPException):
-            return None
-        finally:
-            connection.close()
+        return common.fetch_status(self.nodes[controller]["admin_port"], self.token, timeout=3)
 
     def describe_status(self, controller):
         status = self.get_status(controller)
         if status is None:
             return f"{controller}: no status"
         states = [(entry["state"], entry["is_leader"], entry["shard_count"]) for entry in status["controllers"]]
-        problems = [f"{problem['description']} ({problem['action']})" for problem in status["problems"]]
+        problems = common.list_problems(status)
         return (
             f"{controller}: health={status['health']} is_serving={status['is_serving']} "
             f"tolerable_failures={status['tolerable_failures']} controllers={states} problems={problems}"
@@ -238,13 +218,4 @@ class NbdClient:
 def run_main(detect_bug):
     """`detect_bug(array, is_control)` returns True if the bug shows."""
     array = Array()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        exit_code = 1 if detect_bug(array, "--control" in sys.argv) else 0
-    except Exception:
-        traceback.print_exc()
-        exit_code = 2
-    finally:
-        array.destroy()
-    print(["PASS", "FAIL", "SETUP ERROR"][exit_code])
-    sys.exit(exit_code)
+    common.run_reproduction(lambda: detect_bug(array, common.IS_CONTROL), array.destroy)

@@ -5,22 +5,17 @@ import random
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import threading
 import time
 import tomllib
-import traceback
 from pathlib import Path
 
+import common
 import nbd
+from common import BASE_PORT, BINARY, CONTROLLERS, IS_CONTROL, KIB, MIB, wait_until  # noqa: F401
 
-KIB, MIB = 2**10, 2**20
-BINARY = os.path.abspath(os.environ.get("VDARRAY", "build/release/vdarray"))
 PREVIOUS_BINARY = os.environ.get("VDARRAY_PREVIOUS")
-BASE_PORT = int(os.environ.get("VDARRAY_BASE_PORT", 21000))
-IS_CONTROL = "--control" in sys.argv
-CONTROLLERS = ["controller-0", "controller-1"]
 START_TIME = time.monotonic()
 arrays = []
 
@@ -31,14 +26,6 @@ def log_message(*values):
 
 def get_drive_names(*bounds):
     return [f"drive-{index:02}" for index in range(*bounds)]
-
-
-def wait_until(predicate, timeout, interval=0.1):
-    """Returns the first true result of predicate, or its last result after timeout seconds."""
-    deadline = time.monotonic() + timeout
-    while not (result := predicate()) and time.monotonic() < deadline:
-        time.sleep(interval)
-    return result
 
 
 def write_config(path, config):
@@ -64,10 +51,8 @@ class Array:
         self.processes = []
         arrays.append(self)
 
-    def run_binary(self, *arguments, check=True, timeout=120):
-        result = subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
-        assert not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
-        return result
+    def run_binary(self, *arguments, **options):
+        return common.run_binary(*arguments, binary=self.binary, **options)
 
     def run_cli(self, *arguments, **options):
         return self.run_binary(*arguments, "--directory", self.directory, **options)
@@ -139,9 +124,7 @@ class Array:
         return [CheckedVolume(self, name, size) for name in names]
 
     def remove_array(self):
-        for process in self.processes:
-            process.kill()
-            process.wait()
+        common.kill_processes(self.processes)
         self.run_cli("cluster", "down", check=False)
         if log_directory := os.environ.get("VDARRAY_LOG_COPY"):
             shutil.rmtree(log_directory, ignore_errors=True)
@@ -159,13 +142,6 @@ class CheckedVolume:
         self.ports = [array.base_port, array.base_port + 1]
         self.port_index = random.randrange(2)
 
-    def poll_until(self, predicate, timeout):
-        deadline = time.monotonic() + timeout
-        while not predicate():
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"no NBD reply for {self.name} within {timeout} s")
-            self.handle.poll(50)
-
     def run_request(self, submit, timeout):
         """Repeats the request after a connection error. Raises nbd.Error for EIO and ENOSPC."""
         start_time = time.monotonic()
@@ -177,9 +153,9 @@ class CheckedVolume:
                     self.handle = nbd.NBD()
                     self.handle.set_export_name(f"{self.name}?client=checker&generation={self.generation}")
                     self.handle.aio_connect_tcp("127.0.0.1", str(self.ports[self.port_index]))
-                    self.poll_until(self.handle.aio_is_ready, 2)
+                    common.poll_until(self.handle, self.handle.aio_is_ready, 2)
                 cookie = submit(self.handle)
-                self.poll_until(lambda: self.handle.aio_command_completed(cookie), 3)
+                common.poll_until(self.handle, lambda: self.handle.aio_command_completed(cookie), 3)
                 self.max_latency = max(self.max_latency, time.monotonic() - start_time)
                 return
             except (nbd.Error, TimeoutError) as error:
@@ -285,16 +261,10 @@ class RandomLoad:
         return self.errors
 
 
+def remove_arrays():
+    for array in arrays:
+        array.remove_array()
+
+
 def run_main(detect_bug):
-    """Exits with 1 if detect_bug returns true, with 0 if it returns false, and with 2 after an exception."""
-    signal.signal(signal.SIGTERM, lambda *arguments: sys.exit(2))
-    try:
-        exit_code = 1 if detect_bug() else 0
-    except Exception:
-        traceback.print_exc()
-        exit_code = 2
-    finally:
-        for array in arrays:
-            array.remove_array()
-    print(["PASS", "FAIL", "SETUP ERROR"][exit_code], flush=True)
-    os._exit(exit_code)
+    common.run_reproduction(detect_bug, remove_arrays, exit_process=os._exit)  # Client threads can still be retrying.
