@@ -10,6 +10,7 @@
 
 #include "common/names.h"
 #include "common/units.h"
+#include "controller/nbd_sessions.h"
 
 namespace vdarray {
 namespace {
@@ -61,18 +62,6 @@ private:
     std::map<std::string, ShardId> group_shards_;
 };
 
-// Returns the form in which the frontends report a client's address.
-Result<std::string> normalize_address(const std::string& address) {
-    for (const int family : {AF_INET, AF_INET6}) {
-        in6_addr binary{};
-        std::array<char, INET6_ADDRSTRLEN> text{};
-        if (inet_pton(family, address.c_str(), &binary) == 1)
-            return inet_ntop(family, &binary, text.data(), text.size());
-    }
-    return make_error(StatusCode::kInvalidArgument,
-                      "address {:?} is not valid; use one IPv4 or IPv6 address, such as 10.0.0.5", address);
-}
-
 Status validate_nqn(const std::string& nqn) {
     constexpr size_t kMaxNqnLength = 223;
     static const std::regex pattern(R"(nqn\.\d{4}-\d{2}\.[\w.:-]+)");
@@ -94,7 +83,10 @@ Status check_identity_is_unique(const Catalog& catalog, const Host& host) {
     return {};
 }
 
-Status check_catalog_size(const Catalog& catalog) {
+// The result does not depend on which clients are connected.
+Status check_catalog_size(Catalog catalog) {
+    catalog.nbd_sessions.clear();
+    for (auto& [name, host] : catalog.hosts) host.nbd_writers.clear();
     const size_t size = encode_catalog(catalog).size();
     if (size <= kMaxProvisionedCatalogSize) return {};
     return make_error(StatusCode::kResourceExhausted,
@@ -150,6 +142,17 @@ void grant_volumes(const Catalog& catalog, Host& host, const std::set<VolumeId>&
 }
 
 }  // namespace
+
+Result<std::string> normalize_address(const std::string& address) {
+    for (const int family : {AF_INET, AF_INET6}) {
+        in6_addr binary{};
+        std::array<char, INET6_ADDRSTRLEN> text{};
+        if (inet_pton(family, address.c_str(), &binary) == 1)
+            return inet_ntop(family, &binary, text.data(), text.size());
+    }
+    return make_error(StatusCode::kInvalidArgument,
+                      "address {:?} is not valid; use one IPv4 or IPv6 address, such as 10.0.0.5", address);
+}
 
 Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name) {
     if (const Volume* volume = catalog.find_volume(name)) return volume;
@@ -214,6 +217,7 @@ Status delete_volume(Catalog& catalog, VolumeId id) {
     if (catalog.find_volume(id) != nullptr) {
         Volume& volume = catalog.volumes.at(id);
         volume.is_deleting = true;
+        catalog.nbd_sessions.erase(make_session_key(volume.name, id));  // No later volume has this export name.
         volume.set_hold_id_limit(catalog.next_hold_id);
         if (!catalog.is_kept_for_hold(volume)) volume.set_hold_id_limit(kNoHold);
     }
@@ -247,6 +251,12 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
     RETURN_IF_ERROR(check_identity_is_unique(catalog, host));
     catalog.hosts[name] = std::move(host);
     return check_catalog_size(catalog);
+}
+
+Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_allowed) {
+    RETURN_IF_ERROR(get_host(catalog, host_name).status());
+    catalog.hosts.at(host_name).allows_multi_conn = is_allowed;
+    return {};
 }
 
 Status start_host_removal(Catalog& catalog, const std::string& name) {

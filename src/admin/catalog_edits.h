@@ -16,6 +16,9 @@ constexpr size_t kMaxHostAddressCount = 16;
 // New volumes, hosts and grants leave the rest of the catalog's 2 MiB to holds, drives and NBD clients.
 constexpr size_t kMaxProvisionedCatalogSize = 1920 * kKiB;
 
+// Returns the form in which the frontends report a client's address.
+Result<std::string> normalize_address(const std::string& address);
+
 // These give kNotFound, with the fix.
 Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name);
 Result<const Host*> get_host(const Catalog& catalog, const std::string& name);
@@ -36,6 +39,7 @@ Status delete_volume(Catalog& catalog, VolumeId id);
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
                 const std::vector<std::string>& addresses);
+Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_allowed);
 // Revokes the host's grants. It stays in the catalog while it has an unconfirmed revocation.
 Status start_host_removal(Catalog& catalog, const std::string& name);
 // Follows erase_confirmed_revocations. `expected_host` is as start_host_removal left it.

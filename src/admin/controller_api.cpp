@@ -15,6 +15,7 @@
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
 #include "admin/request_fence.h"
+#include "admin/session_commands.h"
 #include "admin/status_metrics.h"
 #include "admin/status_report.h"
 #include "common/config_file.h"
@@ -129,13 +130,48 @@ public:
     }
 
     Result<Json> add_host(const ApiRequest& request) {
-        RETURN_IF_ERROR(check_field_names(request.body, {"name", "nqn", "addresses"}));
+        RETURN_IF_ERROR(check_field_names(request.body, {"name", "nqn", "addresses", "multi_conn"}));
         const std::string name = request.body.at("name");
         const std::string nqn = request.body.value("nqn", "");
         const auto addresses = request.body.value("addresses", std::vector<std::string>());
-        const auto update = [=](Catalog& catalog) { return vdarray::add_host(catalog, name, nqn, addresses); };
+        const bool allows_multi_conn = request.body.value("multi_conn", false);
+        const auto update = [=](Catalog& catalog) {
+            RETURN_IF_ERROR(vdarray::add_host(catalog, name, nqn, addresses));
+            return set_multi_conn(catalog, name, allows_multi_conn);
+        };
         return describe_one_host(update_catalog(request, "added host " + name, update, make_resource_scope({name})),
                                  name);
+    }
+
+    Result<Json> change_host(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"multi_conn"}));
+        const auto update = [name = request.name, is_allowed = request.body.at("multi_conn").get<bool>()](
+                                Catalog& catalog) { return set_multi_conn(catalog, name, is_allowed); };
+        return describe_one_host(update_catalog(request, "changed host " + request.name, update), request.name);
+    }
+
+    Result<Json> list_sessions(const ApiRequest& /*request*/) {
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        return describe_sessions(**catalog, (*catalog)->nbd_sessions);
+    }
+
+    Result<Json> clear_sessions(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"client", "volumes"}));
+        const std::string client = request.body.at("client");
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const Result<SessionTable> sessions =
+            select_outdated_sessions(**catalog, client, request.body.value("volumes", std::vector<std::string>()));
+        RETURN_IF_ERROR(sessions.status());
+        const auto update = [sessions = *sessions](Catalog& edited) {
+            vdarray::clear_sessions(edited, sessions);
+            return Status();
+        };
+        RETURN_IF_ERROR(
+            update_catalog(request, "cleared NBD sessions of " + client, update, make_session_scope(*sessions))
+                .status());
+        return describe_sessions(**catalog, *sessions);
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
@@ -453,9 +489,12 @@ constexpr Route kRoutes[] = {
     {HttpMethod::kGet, "/v1/hosts", Precondition::kNone, &ControllerApi::list_hosts},
     {HttpMethod::kPost, "/v1/hosts", Precondition::kNone, &ControllerApi::add_host},
     {HttpMethod::kGet, "/v1/hosts/{name}", Precondition::kNone, &ControllerApi::get_host},
+    {HttpMethod::kPatch, "/v1/hosts/{name}", Precondition::kBaseVersion, &ControllerApi::change_host},
     {HttpMethod::kDelete, "/v1/hosts/{name}", Precondition::kBaseVersion, &ControllerApi::remove_host},
     {HttpMethod::kPost, "/v1/hosts/{name}/grant", Precondition::kBaseVersion, &ControllerApi::set_grants<true>},
     {HttpMethod::kPost, "/v1/hosts/{name}/revoke", Precondition::kBaseVersion, &ControllerApi::set_grants<false>},
+    {HttpMethod::kGet, "/v1/nbd-sessions", Precondition::kNone, &ControllerApi::list_sessions},
+    {HttpMethod::kPost, "/v1/nbd-sessions/clear", Precondition::kBaseVersion, &ControllerApi::clear_sessions},
     {HttpMethod::kPost, "/v1/verifications", Precondition::kNone, &ControllerApi::start_verification},
     {HttpMethod::kGet, "/v1/verifications/{name}", Precondition::kNone, &ControllerApi::get_verification},
     {HttpMethod::kPost, "/v1/array/adopt-bucket", Precondition::kBaseVersionAndStatus, &ControllerApi::adopt_bucket},

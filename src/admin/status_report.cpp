@@ -259,6 +259,7 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
     return {{"name", name},
             {"nqn", host.nqn},
             {"addresses", host.addresses},
+            {"multi_conn", host.allows_multi_conn},
             {"volumes", volume_names},
             {"connect_commands", host.nqn.empty() ? Json::array() : Json(make_connect_commands(config, host.nqn))}};
 }

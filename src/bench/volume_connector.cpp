@@ -72,10 +72,10 @@ Task<BlockClientResult> VolumeConnector::open_path(VolumeDescription volume, siz
         const auto entry = nvme_hosts_.try_emplace({client_index, controller}, network_, host).first;
         return entry->second.open_namespace(volume.id);
     }
-    return connect_nbd(network_, ports_.nbd[controller],
-                       options_.is_multipath
-                           ? make_fencing_export_name(volume.name, "bench" + suffix, next_generation_++)
-                           : volume.name);
+    const std::string prefix = options_.is_multipath
+                                   ? make_fencing_export_name(volume.name, "bench" + suffix, next_generation_++) + '&'
+                                   : volume.name + '?';
+    return connect_nbd(network_, ports_.nbd[controller], fmt::format("{}id={}", prefix, volume.id));
 }
 
 }  // namespace vdarray

@@ -4,11 +4,14 @@
 namespace vdarray {
 namespace {
 
+constexpr const char* kMultiConnDescription =
+    "Let several NBD connections write to a volume. A delayed write can then overwrite newer data";
+
 void print_hosts(const Json& hosts) {
-    Table table = {{"NAME", "NQN", "ADDRESSES", "VOLUMES"}};
+    Table table = {{"NAME", "NQN", "ADDRESSES", "MULTI-CONN", "VOLUMES"}};
     for (const Json& host : hosts) {
         table.push_back({host.at("name"), format_cell(host.at("nqn")), format_cell(host.at("addresses")),
-                         format_cell(host.at("volumes"))});
+                         host.at("multi_conn") == true ? "yes" : "no", format_cell(host.at("volumes"))});
     }
     print_table(table);
 }
@@ -26,10 +29,56 @@ void add_registration_command(CLI::App& group) {
     const auto addresses =
         add_value<std::vector<std::string>>(command, "--address", "IP", "For NBD: a source address. Can be repeated");
     command.get_option("--address")->allow_extra_args(false);
+    const auto allows_multi_conn = add_flag(command, "--multi-conn", kMultiConnDescription);
     const auto request = [=](const AdminClient& client) {
-        return client.call("POST", "/v1/hosts", {{"name", *name}, {"nqn", *nqn}, {"addresses", *addresses}});
+        return client.call(
+            "POST", "/v1/hosts",
+            {{"name", *name}, {"nqn", *nqn}, {"addresses", *addresses}, {"multi_conn", *allows_multi_conn}});
     };
     set_api_request(command, request, print_host);
+}
+
+void add_set_command(CLI::App& group) {
+    CLI::App& command = *group.add_subcommand("set", "Change a host's NBD mode, which closes its NBD connections");
+    const auto name = add_host_name(command);
+    const auto allows_multi_conn = add_flag(command, "--multi-conn", kMultiConnDescription);
+    const auto is_exclusive =
+        add_flag(command, "--exclusive", "An NBD connection's first write fences the host's older connections");
+    const auto request = [=](const AdminClient& client) -> Result<Json> {
+        if (*allows_multi_conn == *is_exclusive)
+            return make_error(StatusCode::kInvalidArgument, "give either --multi-conn or --exclusive");
+        return call_resource(client, "PATCH", "host", *name, "", {{"multi_conn", *allows_multi_conn}});
+    };
+    set_api_request(command, request, print_host);
+}
+
+void print_sessions(const Json& sessions) {
+    Table table = {{"EXPORT", "VOLUME ID", "HOST", "ADDRESS", "CONNECTIONS", "OUTDATED"}};
+    for (const Json& session : sessions) {
+        table.push_back({session.at("export_name"), format_cell(session.at("volume_id")),
+                         format_cell(session.at("host")), session.at("address"),
+                         format_cell(session.at("connection_count")),
+                         session.at("is_outdated") == true ? "yes" : "no"});
+    }
+    print_table(table);
+}
+
+void add_session_commands(CLI::App& group) {
+    set_api_request(
+        *group.add_subcommand("sessions", "List the NBD clients that are connected or may reconnect"),
+        [](const AdminClient& client) { return client.call("GET", "/v1/nbd-sessions"); }, print_sessions);
+    CLI::App& command = *group.add_subcommand(
+        "clear-sessions", "Declare that the NBD clients of deleted or revoked volumes have stopped");
+    const auto name =
+        add_value<std::string>(command, "host", "HOST", "Name of the host, or the IP address of the clients");
+    const auto volumes =
+        add_value<std::vector<std::string>>(command, "volumes", "VOLUME", "Names of the volumes. Default: all");
+    command.get_option("volumes")->required(false);
+    const auto request = [=](const AdminClient& client) {
+        return client.call("POST", "/v1/nbd-sessions/clear", {{"client", *name}, {"volumes", *volumes}});
+    };
+    set_api_request(command, request,
+                    [](const Json& sessions) { fmt::print("Outdated sessions cleared: {}.\n", sessions.size()); });
 }
 
 void add_grant_command(CLI::App& group, const std::string& verb, const std::string& description) {
@@ -81,7 +130,9 @@ void add_host_command(CLI::App& app) {
         [](const AdminClient& client) { return client.call("GET", "/v1/hosts"); }, print_hosts);
     add_grant_command(group, "grant", "Let a host use volumes");
     add_grant_command(group, "revoke", "Withdraw a host's access to volumes");
+    add_set_command(group);
     add_removal_command(group);
+    add_session_commands(group);
     add_connect_command(group);
 }
 

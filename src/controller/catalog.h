@@ -44,10 +44,11 @@ struct DeletedVolume {
 
 // The connection of an exclusive host that may write to a volume. See frontend/nbd/writer_fence.h.
 struct NbdWriter {
-    uint64_t open_version = 0;  // The catalog version that its handshake read.
+    uint64_t open_version = 0;   // The catalog version that its handshake read.
+    uint32_t open_sequence = 0;  // Orders the handshakes of one version. 0: unknown.
     uint64_t association = 0;
 
-    VDARRAY_FIELDS(open_version, association)
+    VDARRAY_FIELDS(open_version, open_sequence, association)
 };
 
 struct Host {
@@ -74,9 +75,12 @@ struct NbdSession {
     std::string host_name;  // Empty for a loopback address.
     VolumeId volume = 0;
     uint64_t catalog_version = 0;  // Identifies the grant: `volume` was visible to `address` in this version.
-    uint64_t connection_count = 0;
+    std::array<uint32_t, kControllerCount> connection_counts{};
+    std::array<uint32_t, kControllerCount>
+        view_counters{};  // Of the view in which each controller last added a connection.
 
-    VDARRAY_TAGGED_FIELDS(address, host_name, volume, catalog_version, connection_count)
+    uint64_t count_connections() const { return uint64_t{connection_counts[0]} + connection_counts[1]; }
+    VDARRAY_TAGGED_FIELDS(address, host_name, volume, catalog_version, connection_counts, view_counters)
 };
 
 // An element of a list that only format version 3 has. Decoding skips it.

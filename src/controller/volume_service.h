@@ -127,6 +127,8 @@ public:
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
     // The newest catalog that this worker has received. Not null while the ports are open.
     virtual const CatalogSnapshot& get_cached_catalog() const = 0;
+    // A controller closes all its client connections before it joins a view that its peer leads.
+    virtual Epoch get_view() const = 0;
 
     // Requests submitted on this worker avoid a transfer between threads. It changes when load is balanced.
     virtual size_t get_home_worker(ShardId shard) const = 0;

@@ -69,6 +69,8 @@ protected:
         expect_input({reinterpret_cast<uint8_t*>(&target), sizeof(T)});
     }
     void skip_input(size_t size);
+    // Returns the number of bytes that the last expect_input or skip_input still needs.
+    size_t get_missing_input_size() const { return skip_size_ + input_target_.size() - filled_size_; }
     void pause_input();
     void resume_input();
     // Lets the other connections run before the next on_input.

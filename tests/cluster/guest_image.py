@@ -12,7 +12,7 @@ from harness import REPOSITORY, run_command
 
 CACHE_DIRECTORY = REPOSITORY / "build/guest"
 LINUX_6_1, LINUX_6_12 = "linux-image-amd64", "linux-image-6.12-amd64"
-MODULES = ["virtio_pci", "virtio_net", "9pnet_virtio", "9p", "crc32c_generic", "nvme_tcp", "ext4"]
+MODULES = ["virtio_pci", "virtio_net", "9pnet_virtio", "9p", "crc32c_generic", "nvme_tcp", "ext4", "nbd"]
 # The guest takes all other programs and libraries from the host's /usr.
 NVME_PACKAGES = ["nvme-cli", "libnvme1", "libjson-c5", "libdbus-1-3"]
 KERNEL_OPTIONS = "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests"

@@ -255,6 +255,10 @@ class Cluster:
         """Returns the volumes by name."""
         return {volume["name"]: volume for volume in self.run_json("volume", "list")}
 
+    def get_name_with_id(self, volume):
+        """Returns the URI form of the export name that selects the current volume of that name."""
+        return f"{volume}%3Fid={self.list_volumes()[volume]['id']}"
+
     def get_nbd_uri(self, volume, controller=0):
         return f"nbd://127.0.0.1:{self.get_node(controller)['nbd_port']}/{volume}"
 

@@ -64,6 +64,8 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         "addHold": {"name": "example"},
         "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
         "changeVolume": {"iops_limit": 10},
+        "changeHost": {"multi_conn": True},
+        "clearNbdSessions": {"client": "example"},
         "grantVolumes": {"volumes": ["example"]},
         "revokeVolumes": {"volumes": ["example"]},
     }

@@ -1,9 +1,7 @@
 """NBD connections without a generation: abandoned writes, reused names, and requests that share one stream."""
 
-import contextlib
 import errno
 import os
-import select
 import socket
 import struct
 import subprocess
@@ -66,30 +64,21 @@ def test_a_close_behind_a_write_that_waits_for_memory_is_noticed(cluster, has_di
     assert cluster.read_volume("data", 4 * KIB) == (NEW_DATA if has_disconnect_request else OLD_DATA)
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/close-while-input-is-paused.md")
-def test_a_write_stops_as_soon_as_its_client_closes_behind_a_full_socket(cluster):
+@pytest.mark.parametrize("is_payload_complete", [False, True])
+def test_a_payload_that_ends_like_a_disconnect_request_keeps_no_write(cluster, is_payload_complete):
     cluster.create_volumes("data")
     cluster.run_cli("volume", "limit", "data", "--bandwidth", "128KiB")
     with open_socket(cluster, "data") as connection:
         send_write(connection, OLD_DATA * (32 * MIB // len(OLD_DATA)))
-        connection.settimeout(0.2)
-        with contextlib.suppress(TimeoutError):
-            send_write(connection, bytes(32 * MIB))
+        wait_until(lambda: cluster.read_volume("data", 4 * KIB, controller=1) == OLD_DATA, "the write starts")
+        length = 4 * KIB if is_payload_complete else 8 * KIB
+        connection.sendall(struct.pack(">IHH16xI", NBD_REQUEST_MAGIC, 0, NBD_WRITE, length) + bytes(4 * KIB - 28))
+        send_disconnect(connection)
+    wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection closes", timeout=5)
     cluster.write_volume("data", NEW_DATA, 30 * MIB, controller=1)
     cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
     cluster.write_volume("data", NEW_DATA, 0)  # Waits for the overlapping write, if that still runs.
-    if cluster.read_volume("data", 4 * KIB, 30 * MIB) != NEW_DATA:
-        pytest.fail("the write of the closed connection overwrote a later one")
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/abandoned-plain-nbd-write.md")
-def test_a_write_that_the_network_delayed_does_not_overwrite_newer_data(cluster):
-    cluster.create_volumes("data")
-    with open_socket(cluster, "data") as abandoned_connection:
-        cluster.write_volume("data", NEW_DATA, controller=1)
-        send_write(abandoned_connection, OLD_DATA)
-        select.select([abandoned_connection], [], [], 30)
-    assert cluster.read_volume("data", 4 * KIB) == NEW_DATA
+    assert cluster.read_volume("data", 4 * KIB, 30 * MIB) == NEW_DATA
 
 
 @pytest.mark.parametrize("has_disconnect_request", [False, True])
@@ -187,12 +176,8 @@ def has_half_closed_socket(port):
     return bool(run_command("ss", "-Htn", "state", "close-wait", "dport", f"= :{port}").stdout)
 
 
-REUSED_NAME_BUG = pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/reused-volume-name.md")
-
-
 @pytest.mark.parametrize("steps, size", [
-    ("delete", "16M"), ("delete depose", "16M"), ("delete restart", "4k"),
-    pytest.param("restart delete", "4k", marks=REUSED_NAME_BUG),
+    ("delete", "16M"), ("delete depose", "16M"), ("delete restart", "4k"), ("restart delete", "4k"),
 ])
 def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, steps, size):
     cluster.create_volumes("data")
@@ -217,20 +202,18 @@ def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, steps, 
                 cluster.wait_until_healthy()
         for _ in range(3):
             assert "write failed" in run_qemu_write(qemu, size)
-    assert cluster.read_volume("data", 4 * KIB) == bytes(4 * KIB)
+    assert cluster.read_volume(cluster.get_name_with_id("data"), 4 * KIB) == bytes(4 * KIB)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/reused-volume-name.md")
 def test_a_client_that_reconnects_after_eshutdown_does_not_write_into_a_new_volume_of_the_same_name(cluster):
     cluster.create_volumes("data")
     with open_socket(cluster, "data") as connection, connection.makefile("rb") as stream:
         cluster.run_cli("volume", "delete", "data", "--force")
         assert struct.unpack(">4xI8x", stream.read()) == (errno.ESHUTDOWN,)
     cluster.create_volumes("data")
-    with contextlib.suppress(nbd.Error):
+    with pytest.raises(nbd.Error):
         cluster.write_volume("data", OLD_DATA)
-    if cluster.read_volume("data", 4 * KIB) == OLD_DATA:
-        pytest.fail("the client of the deleted volume wrote into the new one")
+    assert cluster.read_volume(cluster.get_name_with_id("data"), 4 * KIB) == bytes(4 * KIB)
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/nbd-request-behind-memory-wait.md")

@@ -4,13 +4,13 @@ import contextlib
 import ctypes
 import os
 import shutil
-import socket
 import tomllib
 
 import nbd
 import pytest
 from checked_load import run_checked_load, wait_until_balanced, wait_until_sole_owner
 from harness import CONTROLLERS, DRIVES, run_command, wait_until
+from nbd_host import connect_host
 from nvme_host import HOST_NQN, RESPONSE, create_association, encode_read, encode_write, receive_exactly
 
 CLONE_NEWNET = 0x40000000
@@ -119,14 +119,6 @@ def test_partition_gives_stable_ownership_and_service(cluster, senders, receiver
         wait_until_balanced(cluster)
 
 
-def connect_nbd_host(cluster, volume_name, controller):
-    address = ("127.0.0.1", cluster.get_node(controller)["nbd_port"])
-    handle = nbd.NBD()
-    handle.set_export_name(volume_name)
-    handle.connect_socket(socket.create_connection(address, source_address=(HOST_ADDRESS, 0)).detach())
-    return handle
-
-
 def is_nbd_request_successful(handle, cookie):
     with contextlib.suppress(nbd.Error):
         while not handle.aio_command_completed(cookie):
@@ -152,14 +144,14 @@ def test_a_partitioned_controller_serves_no_request_after_access_ends(cluster, v
     old_data, new_data = b"a" * 4096, b"b" * 4096
     cluster.create_volumes("first", "second")
     volumes = cluster.list_volumes()
-    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN, "--address", HOST_ADDRESS)
+    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN, "--address", HOST_ADDRESS, "--multi-conn")
     cluster.run_cli("host", "grant", "db", *volumes)
     run_command("ip", "address", "add", HOST_ADDRESS, "dev", "lo")
     with contextlib.ExitStack() as stack:
         handles, commands = [], []
         for name, volume in volumes.items():
             for controller in CONTROLLERS:
-                handles.append(connect_nbd_host(cluster, name, controller))
+                handles.append(connect_host(cluster, name, controller, HOST_ADDRESS))
                 handles[-1].pwrite(old_data, 0)
                 for pdu in encode_read(volume["id"], 4096), encode_write(volume["id"], new_data):
                     association = create_association(cluster, controller, host_address=HOST_ADDRESS)

@@ -159,7 +159,7 @@ def test_a_revocation_ends_nbd_streams_and_qemu_does_not_resume_after_the_next_g
             cluster.run_cli("host", "grant", "db", "data")
             assert "write failed" in qemu.communicate("write -P 1 0 4k\n", 90)[0]
         assert struct.unpack(">4xI8x", final_bytes) == (errno.ESHUTDOWN,)
-        assert cluster.read_volume("data", 4096) == bytes(4096)
+        assert cluster.read_volume(cluster.get_name_with_id("data"), 4096) == bytes(4096)
 
 
 def get_send_queue_size(port):
@@ -198,8 +198,7 @@ def test_a_revocation_replaces_unsent_replies_with_a_final_reply(isolated_networ
     assert struct.unpack(">4xI8x", output[-16:]) == (errno.ESHUTDOWN,)
 
 
-@pytest.mark.parametrize("client_state", ["unsent-replies", pytest.param("disconnected", marks=pytest.mark.xfail(
-    strict=False, raises=pytest.fail.Exception, reason="see journal/qemu-resumed-after-revocation.md"))])
+@pytest.mark.parametrize("client_state", ["unsent-replies", "disconnected"])
 def test_a_revoked_qemu_without_a_final_reply_does_not_write_into_a_new_volume(isolated_network, cluster, client_state):
     port = cluster.get_node(0)["nbd_port"]
     # Every new connection gets a source address that needs a grant.
@@ -228,7 +227,7 @@ def test_a_revoked_qemu_without_a_final_reply_does_not_write_into_a_new_volume(i
         cluster.run_cli("host", "grant", "db", "data")
         qemu.send_signal(signal.SIGCONT)
         qemu.wait(90)
-    if any(cluster.read_volume("data", 4096)):
+    if any(cluster.read_volume(cluster.get_name_with_id("data"), 4096)):
         pytest.fail("the client of the revoked volume wrote into the new one")
 
 

@@ -71,7 +71,8 @@ def test_delete_needs_force_while_attached_and_a_new_volume_is_empty(shared_clus
         shared_cluster.run_cli("volume", "delete", name, "--force")
         assert name not in shared_cluster.list_volumes()
         shared_cluster.create_volumes(name)
-        assert shared_cluster.read_volume(name, 4 * KIB, controller=controller) == bytes(4 * KIB)
+        shared_cluster.run_cli("host", "clear-sessions", "127.0.0.1", name)
+    assert shared_cluster.read_volume(name, 4 * KIB, controller=controller) == bytes(4 * KIB)
     shared_cluster.run_cli("volume", "delete", name)
 
 

@@ -33,7 +33,7 @@ def create_volumes(arguments):
     volumes = run_json(arguments, "volume", "create", *names, "--size", "300GB")
     for index, nqn in enumerate(HOST_NQNS):
         has_address = index == 0 and arguments.client_address
-        address_options = ["--address", arguments.client_address] if has_address else []
+        address_options = ["--address", arguments.client_address, "--multi-conn"] if has_address else []
         run_json(arguments, "host", "add", f"promise-host{index}", "--nqn", nqn, *address_options)
         run_json(arguments, "host", "grant", f"promise-host{index}", *names)
     return volumes

@@ -495,8 +495,7 @@ TEST_F(ArrayFormatTest, RestoresWithCongruentArrayIdsAllocateDifferentNamespaceG
     EXPECT_EQ(second.get_volume_creator_id(second.next_volume_id), second.array_id);
 }
 
-// Expected failure: see journal/deletion-refused-during-a-hold.md.
-TEST_F(ArrayFormatTest, ExpectedFailureVolumeIsDeletedFromAFullCatalogDuringAPendingHold) {
+TEST_F(ArrayFormatTest, VolumeIsDeletedFromAFullCatalogDuringAPendingHold) {
     create_and_run_array();
     const auto try_update = [&](const CatalogUpdate& edit) {
         const auto update = [&](ControllerNode& node) { return node.update_catalog(edit); };
@@ -508,24 +507,26 @@ TEST_F(ArrayFormatTest, ExpectedFailureVolumeIsDeletedFromAFullCatalogDuringAPen
     bucket.faults.denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(array_id)});
     update_catalog([](Catalog& catalog) { return add_hold(catalog, "nightly", 1); });
 
-    // NBD generations of 60 bytes each fill the catalog, and the length of one more client id takes the remainder.
-    update_catalog([](Catalog& catalog) {
-        auto volume = catalog.volumes.begin();
-        auto& first_generations = volume->second.client_generations;
-        const size_t free_size = kMaxCatalogRootSize - 4 * kKiB - encode_catalog(catalog).size() - 13;
-        first_generations[std::string(1 + free_size % 60, 'a')] = 1;
-        for (size_t index = 0; index < free_size / 60; ++index) {
-            if (index % 32 == 0) ++volume;
-            volume->second.client_generations[fmt::format("{:048}", index)] = 1;
-        }
-        return Status();
-    });
+    // Session keys fill the catalog to the last byte that a new entry may use.
+    const auto try_add_session = [&](size_t key_size) {
+        update_catalog([](Catalog& catalog) {
+            catalog.nbd_sessions.clear();
+            return Status();
+        });
+        return try_update([key_size](Catalog& catalog) {
+            catalog.nbd_sessions[std::string(key_size, 'a')].emplace_back();
+            return Status();
+        });
+    };
+    size_t key_size = 0;
+    for (size_t step = kMiB; step > 0; step /= 2) {
+        if (try_add_session(key_size + step) == StatusCode::kOk) key_size += step;
+    }
+    ASSERT_EQ(try_add_session(key_size + 1), StatusCode::kResourceExhausted);
+    ASSERT_EQ(try_add_session(key_size), StatusCode::kOk);
     const auto delete_last_volume = [&](Catalog& catalog) {
         return delete_volume(catalog, get_volume(catalog, names.back()).value()->id);
     };
-    ASSERT_EQ(try_update(delete_last_volume), StatusCode::kResourceExhausted)
-        << "the bug is fixed: expect kOk, and remove the known issue";
-    update_catalog([](Catalog& catalog) { return release_hold(catalog, "nightly"); });
     EXPECT_EQ(try_update(delete_last_volume), StatusCode::kOk);
 }
 

@@ -382,8 +382,10 @@ TEST(OldLogTest, SuccessorConfirmsAForcedRestartWithoutTheOtherDriveGroup) {
 
 TEST(OldLogTest, VerdictWaitsForAnotherDriveGroup) {
     const auto steps = [](OldLogScript& logs) {
+        RecordedConnection* connection = logs.connect_to_shard(0, 0);  // Changes the catalog.
+        logs.script.wait_for(kSettleTime);
         logs.save_devices(0);
-        logs.write_to_shard(0);
+        logs.script.write(connection);
         logs.script.wait_for(3s);
         logs.script.cut_power();
         logs.restart_on_spare_devices({});

@@ -37,6 +37,7 @@ public:
         co_return array_.catalog_;
     }
     const CatalogSnapshot& get_cached_catalog() const override { return cached_catalog; }
+    Epoch get_view() const override { return Epoch::make(2, 0, 0); }
     size_t get_home_worker(ShardId shard) const override {
         return (shard + array_.home_worker_offset) % array_.runtimes_.size();
     }

@@ -122,12 +122,23 @@ paths:
                 name: {$ref: "#/components/schemas/Name"}
                 nqn: {type: string, maxLength: 223}
                 addresses: {type: array, maxItems: 16, items: {type: string}}
+                multi_conn: {$ref: "#/components/schemas/MultiConn"}
       responses: &host_responses
         "200": {description: The host., content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
     get: {operationId: getHost, summary: Describe a host., responses: *host_responses}
+    patch:
+      operationId: changeHost
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Set a host's NBD mode. A change closes its NBD connections.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [multi_conn], properties: {multi_conn: {$ref: "#/components/schemas/MultiConn"}}}
+      responses: *host_responses
     delete:
       operationId: removeHost
       parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
@@ -149,6 +160,31 @@ paths:
       summary: Withdraw a host's access to volumes.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
+  /v1/nbd-sessions:
+    get:
+      operationId: listNbdSessions
+      summary: List the NBD clients that are connected or may reconnect.
+      responses: &session_responses
+        "200":
+          description: The sessions, in order of export name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/NbdSession"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nbd-sessions/clear:
+    post:
+      operationId: clearNbdSessions
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Remove and return outdated sessions, so that their export names can be opened. Stop their clients first.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [client]
+              properties:
+                client: {type: string, description: A host name or an IP address.}
+                volumes: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Empty or absent: all."}
+      responses: *session_responses
   /v1/verifications:
     post:
       operationId: startVerification
@@ -328,8 +364,22 @@ components:
         name: {$ref: "#/components/schemas/Name"}
         nqn: {type: string}
         addresses: {type: array, items: {type: string}}
+        multi_conn: {$ref: "#/components/schemas/MultiConn"}
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
         connect_commands: {type: array, items: {type: string}, description: Empty without an NQN.}
+    MultiConn:
+      type: boolean
+      default: false
+      description: Whether several NBD connections of the host may write to one volume, without fencing each other.
+    NbdSession:
+      type: object
+      properties:
+        export_name: {type: string, description: Without a client id or generation.}
+        volume_id: {type: integer}
+        host: {type: string, description: Empty for a loopback address.}
+        address: {type: string}
+        connection_count: {type: integer, description: "Open connections, and those that ended without NBD_CMD_DISC."}
+        is_outdated: {type: boolean, description: "Its volume or grant has ended, so its host cannot open the export name."}
     Redundancy:
       type: object
       description: The shards' manifests, compared with what the responding drives and the bucket hold.

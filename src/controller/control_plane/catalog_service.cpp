@@ -13,6 +13,25 @@ constexpr Duration kVersionAdvanceInterval = 30s;
 // Other drive groups can have the volumes and holds of a lost catalog. The gap is random, as a loss can be repeated.
 constexpr uint32_t kMinIdGap = 1U << 17;
 
+size_t count_entries(const Catalog& catalog) {
+    size_t entry_count = catalog.holds.size() + catalog.topology.drives.size();
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (!volume.is_deleting) entry_count += 1 + volume.client_generations.size();
+    }
+    for (const auto& [name, host] : catalog.hosts)
+        entry_count += 1 + host.granted_volumes.size() + host.nbd_writers.size();
+    for (const auto& [key, sessions] : catalog.nbd_sessions) entry_count += sessions.size();
+    return entry_count;
+}
+
+// New entries leave the bytes that revoking and deleting everything adds to variable-length fields.
+size_t compute_size_limit(const Catalog& current, size_t current_size, const Catalog& next) {
+    if (count_entries(next) > count_entries(current))
+        return kMaxCatalogSize - 8 * next.volumes.size() - 2 * next.hosts.size() - kKiB;
+    // A conversion from an older format can leave the catalog above the limit.
+    return std::max(kMaxCatalogSize, current_size);
+}
+
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
 
 Status make_timeout_error() {
@@ -255,10 +274,13 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
         co_return make_read_only_catalog_error(stall);
     }
     Bytes state = encode_catalog(*request.catalog);
-    // A conversion from an older format can leave the catalog above the limit.
-    if (state.size() > std::max(kMaxCatalogSize, log_->get_root().checkpoint.state.size())) {
-        co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
-                             state.size(), kMaxCatalogSize);
+    const size_t size_limit =
+        compute_size_limit(*snapshot_, log_->get_root().checkpoint.state.size(), *request.catalog);
+    if (state.size() > size_limit) {
+        co_return make_error(StatusCode::kResourceExhausted,
+                             "the catalog would take {} bytes, and the limit is {}; revoke grants, delete volumes, or "
+                             "run `vdarray host clear-sessions`",
+                             state.size(), size_limit);
     }
     commits_.spawn(commit_catalog(*std::move(request.catalog), std::move(state)));
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();

@@ -190,9 +190,9 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
                 .request = parent.io};
-    // A write with a WriterIdentity needs a proof instead. A new owner knows nothing of the writes that earlier owners
+    // A write with a client id needs a proof instead. A new owner knows nothing of the writes that earlier owners
     // received after a close.
-    if (parent.io.close_monitor && parent.io.writer.host == 0 && !parent.is_cancelled) {
+    if (parent.io.close_monitor && parent.io.writer.host == parent.io.writer.exclusive_host && !parent.is_cancelled) {
         piece.known_local_mutation_count =
             is_connection_open(parent, executor_->get_time()) ? local_mutation_count_ : Piece::kUnconfirmed;
     }

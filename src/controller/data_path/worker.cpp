@@ -35,6 +35,7 @@ void Worker::set_view(Epoch view) {
         view_gate_.emplace(runtime_.executor, context_.config.array, shards_.get_batcher(kCatalogDriveGroup),
                            [this] { return confirm_view(); });
     }
+    view_ = view;
     view_gate_->set_view(view);
 }
 

@@ -46,6 +46,7 @@ public:
     void set_catalog(CatalogSnapshot catalog);
     // Must precede the first request.
     void set_view(Epoch view);
+    Epoch get_view() const override { return view_; }
     void set_session(Epoch view) { transport_.set_session(view); }
     void set_pool_space(const PoolSpace& pool);
     WorkerReport take_report();
@@ -80,6 +81,7 @@ private:
     ShardHost shards_;
     PieceTransport transport_;
     SuspensionGate gate_;
+    Epoch view_;
     std::optional<ViewGate> view_gate_;
     Timer topology_timer_;
     TaskScope tasks_;

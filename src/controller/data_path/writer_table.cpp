@@ -23,9 +23,12 @@ uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer,
     if (writer.host == 0) return 0;
     if (entries_.size() > kMaxEntryCount) {
         entries_.clear();
+        client_ids_.clear();
         initial_token_ = generate_initial_token(random_);
     }
     Entry& entry = entries_.try_emplace({volume, writer.host}, Entry{initial_token_}).first->second;
+    const bool is_new_exclusive_writer = writer.exclusive_host != 0 && entry.association != writer.association;
+    if (is_new_exclusive_writer) client_ids_[{volume, writer.exclusive_host}].insert(writer.host);
     if (writer.expected_refusal_version != 0 && writer.expected_refusal_version != refusal_version_) return entry.token;
     const auto contender = std::ranges::find(entry.contenders, writer.association, &Contender::association);
     const bool is_reserved = std::any_of(entry.contenders.begin(), contender,
@@ -38,7 +41,18 @@ uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer,
     if (contender != entry.contenders.end()) entry.contenders.erase(contender);
     if (std::exchange(entry.association, writer.association) != writer.association) entry.proof_token = entry.token;
     ++entry.token;
+    if (is_new_exclusive_writer) invalidate_other_client_ids(volume, writer);
     return 0;
+}
+
+// An exclusive host's connections fence each other even if their client ids differ.
+void WriterTable::invalidate_other_client_ids(VolumeId volume, const WriterIdentity& writer) {
+    for (const uint64_t client_id : client_ids_[{volume, writer.exclusive_host}]) {
+        if (client_id == writer.host) continue;
+        Entry& entry = entries_.at({volume, client_id});
+        entry.association.reset();
+        ++entry.token;
+    }
 }
 
 void WriterTable::record_refusal(Entry& entry, const WriterIdentity& writer, Instant now) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "controller/volume_service.h"
 
@@ -37,12 +38,15 @@ private:
         std::vector<Contender> contenders;  // Oldest first. A reservation does not refuse older ones.
     };
 
+    void invalidate_other_client_ids(VolumeId volume, const WriterIdentity& writer);
     static void record_refusal(Entry& entry, const WriterIdentity& writer, Instant now);
 
     Random& random_;
     uint64_t initial_token_;  // Of a new entry.
     uint64_t refusal_version_;
     absl::flat_hash_map<std::pair<VolumeId, uint64_t>, Entry> entries_;
+    // The values of WriterIdentity::host that have written or received a token, by volume and exclusive host.
+    absl::flat_hash_map<std::pair<VolumeId, uint64_t>, absl::flat_hash_set<uint64_t>> client_ids_;
 };
 
 }  // namespace vdarray

@@ -1,6 +1,7 @@
 #include "frontend/nbd/export.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <charconv>
 
@@ -16,16 +17,27 @@ bool is_valid_client_id(std::string_view id) {
     return !id.empty() && id.size() <= kMaxClientIdLength && std::ranges::all_of(id, is_valid);
 }
 
-std::optional<ClientGeneration> parse_client_generation(std::string_view query) {
-    constexpr std::string_view kClientKey = "client=";
-    constexpr std::string_view kGenerationKey = "&generation=";
-    const size_t id_end = query.find(kGenerationKey);
-    if (!query.starts_with(kClientKey) || id_end == std::string_view::npos) return std::nullopt;
-    ClientGeneration client{std::string(query.substr(0, id_end).substr(kClientKey.size()))};
-    const std::string_view number = query.substr(id_end + kGenerationKey.size());
-    const auto [end, error] = std::from_chars(number.begin(), number.end(), client.generation);
-    if (error != std::errc() || end != number.end() || !is_valid_client_id(client.client_id)) return std::nullopt;
-    return client;
+// Fails if `value` is already set.
+template <typename T>
+bool try_parse_number(std::string_view text, std::optional<T>& value) {
+    if (value) return false;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value.emplace());
+    return error == std::errc() && end == text.end();
+}
+
+bool try_parse_query(const std::string& query, ExportName& name) {
+    std::optional<std::string> client_id;
+    std::optional<uint64_t> generation;
+    for (const auto parameter : absl::StrSplit(query, '&')) {
+        const std::pair<std::string, std::string> entry = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+        const auto& [key, value] = entry;
+        const bool is_valid = (key == "id" && try_parse_number(value, name.volume_id)) ||
+                              (key == "generation" && try_parse_number(value, generation)) ||
+                              (key == "client" && is_valid_client_id(value) && !std::exchange(client_id, value));
+        if (!is_valid) return false;
+    }
+    if (client_id && generation) name.client = {*client_id, *generation};
+    return client_id.has_value() == generation.has_value();
 }
 
 std::optional<uint64_t> find_recorded_generation(const Volume& volume, const ClientGeneration& client) {
@@ -39,20 +51,25 @@ Result<ExportName> parse_export_name(std::string_view text) {
     const size_t separator = text.find('?');
     ExportName name{std::string(text.substr(0, separator))};
     if (separator == std::string_view::npos) return name;
-    name.client = parse_client_generation(text.substr(separator + 1));
-    if (name.client) return name;
-    return make_error(StatusCode::kInvalidArgument,
-                      "malformed export name: use VOLUME or VOLUME?client=ID&generation=N, where ID has 1 to {} "
-                      "characters of [A-Za-z0-9._-] and N is a decimal number",
-                      kMaxClientIdLength);
+    if (try_parse_query(std::string(text.substr(separator + 1)), name)) return name;
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "malformed export name: use VOLUME, VOLUME?id=N or VOLUME?[id=N&]client=ID&generation=N, where ID has 1 to {} "
+        "characters of [A-Za-z0-9._-] and N is a decimal number",
+        kMaxClientIdLength);
 }
+
+bool is_host_exclusive(const HostAccess& access) { return access.host != nullptr && !access.host->allows_multi_conn; }
 
 Status check_export(const Catalog& catalog, const Export& target) {
     const Volume* volume = catalog.find_volume(target.volume);
-    if (volume == nullptr ||
-        !catalog.resolve_host_access(target.host).is_volume_visible_since(target.volume, target.catalog_version)) {
+    const HostAccess access = catalog.resolve_host_access(target.host);
+    if (volume == nullptr || !access.is_volume_visible_since(target.volume, target.catalog_version)) {
         return make_error(StatusCode::kNotFound, "volume {} was deleted, or its grant was revoked", target.volume);
     }
+    if (is_host_exclusive(access) != target.exclusive_writer.has_value())
+        return make_error(StatusCode::kFailedPrecondition, "the multi-conn setting of host {} changed",
+                          access.host_name);
     if (!target.client) return {};
     const uint64_t highest = find_recorded_generation(*volume, *target.client).value_or(0);
     if (highest <= target.client->generation) return {};
@@ -79,9 +96,28 @@ bool is_generation_recorded(const Catalog& catalog, const Export& target) {
 }
 
 WriterIdentity make_writer_identity(const Export& target) {
-    if (!target.client) return {};
-    const uint64_t host = hash_host_name(target.client->client_id);
-    return {.host = host, .association = host + target.client->generation};
+    WriterIdentity writer;
+    if (target.client) {
+        writer.host = hash_host_name(target.client->client_id);
+        writer.association = writer.host + target.client->generation;
+    }
+    if (target.exclusive_writer) {
+        writer.exclusive_host = hash_host_name("host/" + target.host.name_hint);  // Differs from every client id.
+        writer.association = target.exclusive_writer->association;
+        if (!target.client) writer.host = writer.exclusive_host;
+    }
+    return writer;
+}
+
+Task<Status> commit_client_update(VolumeService& service, CatalogUpdate update) {
+    // Each failed update restarts its batch with a copy of the catalog, and thousands outlast the catalog's lock.
+    const auto edit_status = std::make_shared<Status>();
+    const CatalogUpdate infallible_update = [update = std::move(update), edit_status](Catalog& catalog) {
+        *edit_status = update(catalog);
+        return Status();
+    };
+    const Status status = (co_await service.update_catalog(infallible_update)).status();
+    co_return status.ok() ? *edit_status : status;
 }
 
 }  // namespace vdarray::nbd

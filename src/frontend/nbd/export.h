@@ -16,9 +16,10 @@ struct ClientGeneration {
     uint64_t generation = 0;
 };
 
-// `VOLUME` or `VOLUME?client=ID&generation=N`.
+// `VOLUME`, optionally with a query of `id=VOLUME_ID`, `client=ID&generation=N`, or both.
 struct ExportName {
     std::string volume_name;
+    std::optional<VolumeId> volume_id;
     std::optional<ClientGeneration> client;
 };
 
@@ -34,13 +35,23 @@ struct Export {
     std::optional<ClientGeneration> client;
     bool has_structured_replies = false;
     bool has_allocation_context = false;
+    std::optional<NbdWriter> exclusive_writer;  // Set if the host is exclusive.
+    ControllerIndex controller = 0;
+    std::string session_key;
+    std::optional<NbdSession> session;  // The stored session that counts this connection.
 };
 
-// Fails if the volume is gone or hidden from the host, or if the client has opened a higher generation.
+bool is_host_exclusive(const HostAccess& access);
+// Fails if the volume is gone or hidden from the host, if the host's multi-conn setting has changed, or if the client
+// has opened a higher generation.
 Status check_export(const Catalog& catalog, const Export& target);
 // For an export with a client. Leaves `catalog` unchanged if it fails.
 Status record_generation(Catalog& catalog, const Export& target);
 bool is_generation_recorded(const Catalog& catalog, const Export& target);
 WriterIdentity make_writer_identity(const Export& target);
+
+// `update` must leave the catalog unchanged if it fails.
+Task<Status> commit_client_update(VolumeService& service, CatalogUpdate update);
+constexpr Duration kUpdateRetryInterval = 100ms;
 
 }  // namespace vdarray::nbd

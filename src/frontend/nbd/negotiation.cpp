@@ -1,5 +1,6 @@
 #include "frontend/nbd/negotiation.h"
 
+#include "controller/nbd_sessions.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/transmission.h"
 #include "io/async.h"
@@ -8,7 +9,6 @@ namespace vdarray::nbd {
 namespace {
 
 constexpr size_t kMaxOptionSize = 16 * kKiB;
-constexpr Duration kUpdateRetryInterval = 100ms;
 
 // Reads the fields of an option. After an overrun, every result is empty and is_complete() is false.
 class OptionReader {
@@ -35,14 +35,18 @@ private:
 
 ExportDescription describe_export(const Export& target) {
     constexpr uint16_t kFlags = kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
-                                kExportSendWriteZeroes | kExportMultiConnection | kExportSendFastZero;
-    return {target.size_bytes, target.has_structured_replies ? kFlags | kExportSendDontFragment : kFlags};
+                                kExportSendWriteZeroes | kExportSendFastZero;
+    return {target.size_bytes, kFlags | (target.has_structured_replies ? kExportSendDontFragment : 0) |
+                                   (target.exclusive_writer ? 0 : kExportMultiConnection)};
 }
 
 class Negotiation final : public ClientConnection {
 public:
-    Negotiation(ConnectionContext context, PooledFrontend& frontend)
-        : ClientConnection(std::move(context)), frontend_(frontend), host_{get_peer_address().host} {}
+    Negotiation(ConnectionContext context, PooledFrontend& frontend, ConnectionRecorder& recorder)
+        : ClientConnection(std::move(context)),
+          frontend_(frontend),
+          recorder_(recorder),
+          host_{get_peer_address().host} {}
 
 private:
     enum class Input { kClientFlags, kOptionHeader, kOptionData };
@@ -197,6 +201,10 @@ private:
                                  "no such volume is granted to {}: see `vdarray volume list` and `vdarray host grant`",
                                  host_.address);
         }
+        if (name->volume_id && *name->volume_id != volume->id) {
+            co_return make_error(StatusCode::kNotFound, "volume {} has id {}, not {}: see `vdarray volume list --json`",
+                                 volume->name, volume->id, *name->volume_id);
+        }
         Export target{.volume = volume->id,
                       .shard = volume->shard,
                       .size_bytes = volume->size_bytes,
@@ -204,26 +212,14 @@ private:
                       .host = {.address = host_.address, .name_hint = std::string(access.host_name)},
                       .client = name->client,
                       .has_structured_replies = has_structured_replies_,
-                      .has_allocation_context = allocation_export_name_ == text};
-        CO_RETURN_IF_ERROR(check_export(*catalog, target));
-        if (is_opening && target.client && !is_generation_recorded(*catalog, target)) {
-            CO_RETURN_IF_ERROR(co_await store_generation(target));
-        }
+                      .has_allocation_context = allocation_export_name_ == text,
+                      .session_key = make_session_key(name->volume_name, name->volume_id)};
+        if (is_host_exclusive(access))
+            target.exclusive_writer = {.open_version = catalog->version,
+                                       .association = get_pool().get_runtime().random.generate_id()};
+        CO_RETURN_IF_ERROR(check_new_connection(*catalog, target));
+        if (is_opening) CO_RETURN_IF_ERROR(co_await recorder_.record_connection(catalog, target));
         co_return target;
-    }
-
-    Task<Status> store_generation(const Export& target) {
-        // Each failed update restarts its batch with a copy of the catalog, and thousands outlast the catalog's lock.
-        const auto edit_status = std::make_shared<Status>();
-        const CatalogUpdate update = [target, edit_status](Catalog& catalog) {
-            *edit_status = record_generation(catalog, target);
-            return Status();
-        };
-        while (true) {
-            const Result<CatalogSnapshot> updated = co_await get_service().update_catalog(update);
-            if (!absl::IsUnavailable(updated.status())) co_return updated.ok() ? *edit_status : updated.status();
-            co_await sleep_for(kUpdateRetryInterval);
-        }
     }
 
     void start_transmission(const Export& target) {
@@ -247,6 +243,7 @@ private:
     }
 
     PooledFrontend& frontend_;
+    ConnectionRecorder& recorder_;
     const HostIdentity host_;
     Input input_ = Input::kClientFlags;
     VolumeId last_described_volume_ = 0;
@@ -259,8 +256,9 @@ private:
 
 }  // namespace
 
-std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend) {
-    return std::make_unique<Negotiation>(std::move(context), frontend);
+std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend,
+                                                   ConnectionRecorder& recorder) {
+    return std::make_unique<Negotiation>(std::move(context), frontend, recorder);
 }
 
 }  // namespace vdarray::nbd

@@ -1,11 +1,13 @@
 // The NBD handshake and option phase.
 #pragma once
 
+#include "frontend/nbd/connection_recorder.h"
 #include "frontend/pooled_frontend.h"
 
 namespace vdarray::nbd {
 
 // Once an export is open, the connection moves to the home worker of its volume in `frontend`.
-std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend);
+std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend,
+                                                   ConnectionRecorder& recorder);
 
 }  // namespace vdarray::nbd

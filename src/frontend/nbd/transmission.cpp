@@ -1,7 +1,12 @@
 #include "frontend/nbd/transmission.h"
 
 #include "controller/piece.h"
+#include "frontend/nbd/connection_recorder.h"
+#include "frontend/nbd/deleted_export.h"
 #include "frontend/nbd/protocol.h"
+#include "frontend/nbd/request_scanner.h"
+#include "frontend/nbd/writer_fence.h"
+#include "io/async.h"
 
 namespace vdarray::nbd {
 namespace {
@@ -42,27 +47,6 @@ std::optional<CommandRules> find_command_rules(Command command) {
     }
 }
 
-// Ends the connection of a deleted or revoked volume without making its client reconnect, which would repeat its writes
-// on the next volume of that name or after the next grant. QEMU reconnects after the end of the stream or a failed
-// send, and never after a reply that matches no request. It reads only after it has sent a request, so input is
-// discarded until it closes.
-class DeletedExport final : public ClientConnection {
-public:
-    using ClientConnection::ClientConnection;
-
-private:
-    void on_start() override {
-        shut_down_output();
-        on_input();
-    }
-    void on_input() override { skip_input(SIZE_MAX); }
-    void on_budget_available() override {}
-    // It outlasts a deposition, unless it has replies that a deposed controller must not send.
-    void on_reset() override {
-        if (get_queued_output_size() > 0) close();
-    }
-};
-
 class Transmission final : public ClientConnection {
 public:
     // `header` is a request that another worker has received but not started.
@@ -89,19 +73,19 @@ private:
 
     void on_topology_change() override {
         const Catalog& catalog = *get_service().get_cached_catalog();
-        if (catalog.version <= export_.catalog_version) return;
+        if (catalog.version <= export_.catalog_version || (is_session_ending_ && get_queued_output_size() == 0)) return;
         close_if_invalid(catalog);
         export_.catalog_version = catalog.version;
     }
 
-    void close_if_invalid(const Catalog& catalog) {
-        const Status status = check_export(catalog, export_);
+    void close_if_invalid(const Catalog& catalog) { close_on_error(check_export(catalog, export_), catalog); }
+
+    void close_on_error(const Status& status, const Catalog& catalog) {
         if (status.ok()) return;
         if (!absl::IsNotFound(status) || (!try_discard_backlog() && catalog.find_volume(export_.volume) != nullptr))
             return close_with_reason(get_message(status));
         send_simple_reply({.error = Error::kShutdown, .cookie = UINT64_MAX});
-        move_to(get_pool(),
-                [](ConnectionContext context) { return std::make_unique<DeletedExport>(std::move(context)); });
+        move_to(get_pool(), make_deleted_export_factory(export_, get_missing_payload_size(), get_header_prefix()));
     }
 
     // A revoked host must not receive a backlog of read data, which precedes any further reply. The backlog of a
@@ -114,34 +98,49 @@ private:
         return true;
     }
 
-    // A payload that ends like a disconnect request only delays the close until it has been consumed.
     bool has_disconnect_request(ByteSpan unread_input) const override {
-        if (is_leaving_ && header_.command == Command::kDisconnect) return true;
-        if (unread_input.size() < sizeof(Request)) return false;
-        const auto last = load_object<Request>(unread_input.last(sizeof(Request)));
-        return last.magic == kRequestMagic && last.command == Command::kDisconnect;
+        return find_disconnect_request(unread_input, {});
+    }
+
+    bool find_disconnect_request(ByteSpan unread_input, ByteSpan final_input) const {
+        return contains_disconnect_request(get_missing_payload_size(),
+                                           {get_header_prefix(), unread_input, final_input});
+    }
+
+    size_t get_missing_payload_size() const { return input_ == Input::kPayload ? get_missing_input_size() : 0; }
+
+    // Returns the received bytes of a request that has not started.
+    ByteSpan get_header_prefix() const {
+        return get_object_bytes(header_).first(input_ == Input::kPayload ? 0
+                                                                         : sizeof(Request) - get_missing_input_size());
     }
 
     // The writes that precede a disconnect request may start at once, because the pause can be a wait for their memory.
     bool is_final_input_needed(ByteSpan bytes) const override {
-        std::vector<uint8_t> joined_input;
-        if (bytes.size() < sizeof(Request)) {
-            if (!should_hold_input()) return true;  // The start of a disconnect request can be in `header_`.
-            joined_input.assign(get_unread_input().begin(), get_unread_input().end());
-            joined_input.insert(joined_input.end(), bytes.begin(), bytes.end());
-            bytes = joined_input;
-        }
-        if (!has_disconnect_request(bytes)) return false;
+        if (!find_disconnect_request(get_unread_input(), bytes)) return false;
         get_close_monitor()->set_disconnect_requested(true);
         return true;
     }
 
-    void start_proof() override { spawn(confirm_generation()); }
+    void start_proof() override { spawn(confirm_writer()); }
 
-    Task<> confirm_generation() {
-        const CatalogSnapshot catalog = co_await wait_for_catalog();
-        close_if_invalid(*catalog);
-        complete_proof();
+    Task<> confirm_writer() {
+        while (true) {
+            const CatalogSnapshot catalog = co_await wait_for_catalog();
+            Status status = check_export(*catalog, export_);
+            if (status.ok() && export_.exclusive_writer)
+                status = co_await acquire_writer(get_service(), catalog, export_);
+            if (!absl::IsUnavailable(status)) {
+                close_on_error(status, *catalog);
+                co_return complete_proof();
+            }
+            co_await sleep_for(kUpdateRetryInterval);
+        }
+    }
+
+    Task<> close_after_session_end() {
+        co_await end_session(get_service(), export_);
+        close_after_send();
     }
 
     void expect_header() {
@@ -325,7 +324,10 @@ private:
 
     void leave_if_finished() {
         if (!is_leaving_ || request_count_ > 0) return;
-        if (header_.command == Command::kDisconnect) return close_after_send();
+        if (header_.command == Command::kDisconnect) {
+            if (!std::exchange(is_session_ending_, true)) spawn(close_after_session_end());
+            return;
+        }
         if (has_output_backlog()) return;  // The other worker may have no memory for it.
         if (is_stream_ending()) return move_timer_.start(0ns, [this] { postpone_move(); });
         move_to(get_home_pool(), [&frontend = frontend_, target = export_, attachment = attachment_,
@@ -380,8 +382,9 @@ private:
     const HostKey host_key_ = make_host_key(export_.host);
     const WriterIdentity writer_;
     Attachment attachment_;
-    size_t request_count_ = 0;                // Started and not yet answered.
-    bool is_leaving_ = false;                 // The connection closes or moves once the started requests are answered.
+    size_t request_count_ = 0;  // Started and not yet answered.
+    bool is_leaving_ = false;   // The connection closes or moves once the started requests are answered.
+    bool is_session_ending_ = false;
     std::list<ClientRequest> waiting_reads_;  // For memory. They count as started.
     size_t structured_request_count_ = 0;     // The started requests whose reply is structured.
     size_t probe_count_ = 0;                  // The bytes of the next reply that are already sent.

@@ -3,7 +3,6 @@
 Trigger: a paused QEMU has unsent replies when it is revoked. Its controller is later paused for 3 s, and resumes.
 Expected: QEMU gets the final ESHUTDOWN reply, and does not reconnect. --control does not pause the controller.
 """
-# expected-failure: non-strict
 import contextlib
 import signal
 import subprocess
@@ -49,7 +48,7 @@ def detect_fault():
         log = cluster.read_log(harness.CONTROLLERS[0])
         print(*(line for line in log.splitlines() if "closing the" in line), sep="\n")
         assert "neither sends nor reads" not in log, "a client was disconnected before the deletion"
-        return any(cluster.read_volume("data", 4096))
+        return any(cluster.read_volume(cluster.get_name_with_id("data"), 4096))
 
 
 run_main(detect_fault)

@@ -5,7 +5,6 @@ new volume gets the name and data. QEMU's controller is then restarted, and QEMU
 
 Expected (docs/hosts.md): QEMU does not reconnect, so the new volume keeps its data. --control has no restart.
 """
-# expected-failure: non-strict
 import subprocess
 import time
 
@@ -24,14 +23,14 @@ def detect_fault():
             harness.wait_until(lambda: cluster.list_volumes()["data"]["is_attached"], "QEMU is attached")
             cluster.run_cli("volume", "delete", "data", "--force")
             cluster.create_volumes("data")
-            cluster.write_volume("data", NEW_DATA)
+            cluster.write_volume(cluster.get_name_with_id("data"), NEW_DATA)
             time.sleep(1)
             if not IS_CONTROL:
                 cluster.kill_nodes("controller-1")
                 cluster.start_node("controller-1")
                 cluster.wait_until_healthy()
             print(client.communicate("write -P 0x6f 0 1M\n", timeout=30)[0])
-        block = cluster.read_volume("data", len(NEW_DATA))
+        block = cluster.read_volume(cluster.get_name_with_id("data"), len(NEW_DATA))
         print(f"the new volume starts with {block[:4]}, expected {NEW_DATA[:4]}")
         return block != NEW_DATA
 

@@ -38,6 +38,20 @@ protected:
     Instant now{1s};
 };
 
+TEST_F(WriterTableTest, NewWriterInvalidatesOnlyTheProofsOfItsExclusiveHost) {
+    const auto request_token = [&](WriterIdentity writer) {
+        writer.proof_token = table.admit_write(1, writer, now);
+        return writer;
+    };
+    const WriterIdentity old_writer = request_token({.host = 1, .association = 10, .exclusive_host = 7});
+    const WriterIdentity new_writer = request_token({.host = 2, .association = 11, .exclusive_host = 7});
+    const WriterIdentity other_host_writer = request_token({.host = 3, .association = 12, .exclusive_host = 8});
+    EXPECT_EQ(table.admit_write(1, new_writer, now), 0);
+    EXPECT_NE(table.admit_write(1, old_writer, now), 0);
+    EXPECT_EQ(table.admit_write(1, other_host_writer, now), 0);
+    EXPECT_EQ(table.admit_write(1, new_writer, now), 0);
+}
+
 TEST_F(WriterTableTest, RefusesAProofThatAnotherAssociationOvertook) {
     const uint64_t old_token = admit_write(10);
     const uint64_t new_token = admit_write(11);

@@ -12,6 +12,7 @@ using ConnectionPoolTest = NbdFixture;
 
 TEST_F(ConnectionPoolTest, RequestsInFlightAreBoundedPerConnectionAndAllAreAnswered) {
     constexpr size_t kLimit = kMaxConnectionCharge / Reservation{}.get_charge();
+    publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].allows_multi_conn = true; });
     TestClient& client = open_client();
     array.is_pausing_requests = true;
     for (size_t index = 0; index < kLimit + 500; ++index) client.send_request(Command::kTrim, 0, kBlockSize);

@@ -83,6 +83,7 @@ TEST_F(NbdNegotiationTest, MalformedExportNamesAreRejected) {
 }
 
 TEST_F(NbdNegotiationTest, LowerGenerationIsRefusedAndEqualGenerationIsShared) {
+    publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].allows_multi_conn = true; });
     array.is_requiring_proofs = true;
     TestClient& first = open_client("data?client=db&generation=5");
     TestClient& second = open_client("data?client=db&generation=5");

@@ -1,0 +1,16 @@
+// The first write of an exclusive host's connection fences the connections that the host opened earlier to that volume.
+//
+// The shard's owner demands a proof whenever the host's writing connection changes (data_path/writer_table.h). The
+// proof is that Host::nbd_writers names the connection. A fenced connection can still read, and closes at its next
+// write.
+#pragma once
+
+#include "frontend/nbd/export.h"
+
+namespace vdarray::nbd {
+
+// Records `target` as its host's writer, or fails if it is fenced. `catalog` must have been read after the owner's
+// refusal.
+Task<Status> acquire_writer(VolumeService& service, CatalogSnapshot catalog, Export target);
+
+}  // namespace vdarray::nbd
