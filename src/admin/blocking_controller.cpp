@@ -69,9 +69,9 @@ uint64_t BlockingController::start_verification(bool is_quick) {
     return run_and_wait([&] { return node_.start_verification(is_quick); });
 }
 
-void BlockingController::force_takeover(ForceMode mode) {
-    run_and_wait([this, mode] {
-        node_.force_takeover(mode);
+void BlockingController::force_takeover(const ForceTakeover& command) {
+    run_and_wait([this, command] {
+        node_.force_takeover(command);
         return make_ready_future(Unit{});
     });
 }

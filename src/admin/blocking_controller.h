@@ -22,7 +22,7 @@ public:
     Status enforce_catalog(const std::set<ShardId>& shards);
     Result<size_t> expand_array(std::vector<DriveNodeConfig> drives);
     Status set_draining(bool is_draining);
-    void force_takeover(ForceMode mode);
+    void force_takeover(const ForceTakeover& command);
     uint64_t start_verification(bool is_quick);
 
 private:

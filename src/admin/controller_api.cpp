@@ -10,6 +10,7 @@
 #include "admin/assets.h"
 #include "admin/catalog_edits.h"
 #include "admin/drive_list.h"
+#include "admin/forced_takeover.h"
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/node_routes.h"
@@ -288,13 +289,12 @@ public:
 
     Result<Json> force_takeover(const ApiRequest& request) {
         RETURN_IF_ERROR(run_local_command(request, absl::OkStatus));
-        // The command lasts for some seconds, so it would otherwise apply to a failure that has not happened yet.
-        if (get_status(request)->at("can_force_takeover") == false) {
-            return make_error(StatusCode::kFailedPrecondition,
-                              "a forced takeover would bring no shard back; `vdarray status` shows the next action");
-        }
+        RETURN_IF_ERROR(check_field_names(request.body, {"drop_later_writes"}));
+        const Result<ForceTakeover> command =
+            plan_forced_takeover(controller_.get_view().status, request.body.value("drop_later_writes", false));
+        RETURN_IF_ERROR(command.status());
         spdlog::warn("admin API: forcing the takeovers that wait for all 7 drives or for the bucket");
-        controller_.force_takeover(ForceMode::kAcceptDataLoss);
+        controller_.force_takeover(*command);
         return Json::object();
     }
 
@@ -436,7 +436,7 @@ private:
                               array.config->drives[index].name);
         }
         RETURN_IF_ERROR(wait_for_other_bucket());
-        controller_.force_takeover(ForceMode::kSkipBucket);
+        controller_.force_takeover({ForceMode::kSkipBucket});
         // Each read waits for a few failure timeouts.
         constexpr int kAttemptCount = 3;
         for (int attempt_count = 1;; ++attempt_count) {

@@ -1,6 +1,8 @@
 // Derives the health of the array, and the operator's next actions, from one controller's view.
 #pragma once
 
+#include <set>
+
 #include "common/config.h"
 #include "controller/array_status.h"
 
@@ -37,7 +39,9 @@ struct HealthReport {
     std::vector<std::string> slow_failover_hosts;
     // Nothing but a lack of capacity makes it unhealthy, so the next node of a rolling restart can stop.
     bool is_redundant = false;
-    bool can_force_takeover = false;  // That would bring a shard back.
+    bool can_force_takeover = false;         // That would bring a shard back.
+    std::set<OutageCause> forceable_causes;  // Of the shards that it would bring back.
+    bool needs_copied_logs = false;          // One of those shards does.
 };
 
 HealthReport assess_health(const Config& config, const ArrayStatus& status);

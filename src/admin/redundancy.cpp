@@ -43,18 +43,35 @@ std::vector<std::string> list_verification_errors(const Config& config, const Ar
     return errors;
 }
 
-// The owners learn of a lost strip from the drive's next reply, and then scan their block maps.
-bool are_owners_catching_up(const ArrayStatus& status, uint64_t lost_strip_count) {
-    uint64_t known_count = 0;
-    for (const ShardStatus& shard : status.shards) {
-        if (shard.redundancy.is_pending || shard.redundancy.is_scanning_map) return true;
-        known_count += shard.redundancy.lost_strip_count;
+uint64_t count_lost_strips_of_drives(const ArrayStatus& status) {
+    uint64_t count = 0;
+    for (const DriveStatus& drive : status.drives) {
+        if (drive.is_responding) count += drive.report.local_disk.lost_strip_count;
     }
+    return count;
+}
+
+// A drive also counts the strips of segments that were deleted after its last live set. Only their owners know.
+uint64_t count_lost_strips(const ArrayStatus& status) {
+    uint64_t owner_count = 0;
+    for (const ShardStatus& shard : status.shards) owner_count += shard.redundancy.lost_strip_count;
     const auto is_count_partial = [](const ShardStatus& shard) {
         return shard.redundancy.lost_strip_count >= UpdateLiveSet::Reply::kMaxLostSegmentCount ||
-               (shard.redundancy.may_affect_all_volumes && shard.redundancy.lost_strip_count == 0);
+               (shard.redundancy.may_affect_all_volumes && shard.redundancy.lost_strip_count == 0) ||
+               (!shard.owner && !shard.problem.empty());
     };
-    return known_count != lost_strip_count && std::ranges::none_of(status.shards, is_count_partial);
+    const uint64_t drive_count = count_lost_strips_of_drives(status);
+    return std::ranges::any_of(status.shards, is_count_partial) ? drive_count : std::min(owner_count, drive_count);
+}
+
+// The owners learn of a lost strip from the drive's next reply, and then scan their block maps.
+bool are_owners_catching_up(const ArrayStatus& status) {
+    uint64_t owner_count = 0;
+    for (const ShardStatus& shard : status.shards) {
+        if (shard.redundancy.is_pending || shard.redundancy.is_scanning_map) return true;
+        owner_count += shard.redundancy.lost_strip_count;
+    }
+    return std::max(owner_count, count_lost_strips(status)) != count_lost_strips_of_drives(status);
 }
 
 bool are_root_copies_checked(const ArrayStatus& status, uint64_t verification_id) {
@@ -67,7 +84,7 @@ bool are_root_copies_checked(const ArrayStatus& status, uint64_t verification_id
 }  // namespace
 
 RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& status) {
-    RedundancySummary summary;
+    RedundancySummary summary{.lost_strip_count = count_lost_strips(status)};
     for (size_t index = 0; index < kControllerCount; ++index) {
         add_bucket_identity(summary, status.controllers[index].bucket_identity, config.controllers[index].name);
     }
@@ -75,7 +92,6 @@ RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& 
         if (!status.drives[index].is_responding) continue;
         const LocalDiskStatus& disk = status.drives[index].report.local_disk;
         summary.absent_object_count += disk.absent_object_count;
-        summary.lost_strip_count += disk.lost_strip_count;
         summary.has_verified_drive |= disk.bucket_identity == BucketIdentity::kVerified;
         add_bucket_identity(summary, disk.bucket_identity, config.drives[index].name);
     }
@@ -120,8 +136,7 @@ Json describe_redundancy(const Config& config, const ArrayStatus& status) {
 Json describe_verification(const Config& config, const ArrayStatus& status, uint64_t id) {
     const RedundancySummary summary = summarize_redundancy(config, status);
     const std::vector<std::string> errors = list_verification_errors(config, status, id);
-    const bool awaits_owners =
-        !are_root_copies_checked(status, id) || are_owners_catching_up(status, summary.lost_strip_count);
+    const bool awaits_owners = !are_root_copies_checked(status, id) || are_owners_catching_up(status);
     StripVerification total{.is_running = errors.empty() && awaits_owners};
     for (const DriveStatus& drive : status.drives) {
         const StripVerification& verification = drive.report.local_disk.verification;

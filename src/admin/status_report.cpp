@@ -55,7 +55,14 @@ std::string_view get_activity(const DriveStatus& drive, const DriveHealth& healt
     return drive.report.local_disk.is_reconciled ? "none" : "reconciling";
 }
 
-Json describe_drive(const Config& config, size_t index, const DriveStatus& drive, const DriveHealth& health) {
+uint64_t get_device_id(const ArrayStatus& status, size_t index) {
+    const DriveStatus& drive = status.drives[index];
+    return drive.is_responding || !status.catalog ? drive.report.device_id
+                                                  : status.catalog->topology.get_device_id(index);
+}
+
+Json describe_drive(const Config& config, size_t index, const ArrayStatus& status, const DriveHealth& health) {
+    const DriveStatus& drive = status.drives[index];
     const LocalDiskStatus& disk = drive.report.local_disk;
     const bool has_estimate =
         drive.is_responding && disk.refill_remaining_bytes > 0 && disk.refill_bytes_per_second > 0;
@@ -68,9 +75,8 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
         {"can_stop", health.can_stop},
         {"replacement_obstacle", health.replacement_obstacle},
         {"log_id", fmt::format("{:016x}", drive.report.member.log_id)},
-        {"has_started_blank", drive.report.has_started_blank},
+        {"device_id", fmt::format("{:016x}", get_device_id(status, index))},
         {"uptime_seconds", convert_to_seconds(drive.report.uptime)},
-        {"first_view", drive.report.first_view.get_counter()},
         {"log_used_bytes", drive.report.log_used_bytes},
         {"log_capacity_bytes", drive.report.log_capacity_bytes},
         {"disk_used_bytes", disk.used_bytes},
@@ -208,6 +214,9 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"is_redundant", report.is_redundant},
         {"view", get_latest_view(status).get_counter()},
         {"can_force_takeover", report.can_force_takeover},
+        {"has_copied_logs", report.needs_copied_logs},
+        {"has_damaged_logs", report.forceable_causes.contains(OutageCause::kDamagedLogs)},
+        {"must_drop_later_writes", report.forceable_causes.contains(OutageCause::kLaterWrites)},
         {"problems", describe_problems(report)},
         {"tolerable_failures",
          {{"controllers", report.tolerable_controller_failures}, {"drives", report.tolerable_drive_failures}}},
@@ -226,7 +235,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         result["controllers"][index]["single_path_hosts"] = report.single_path_hosts[index];
     }
     for (size_t index = 0; index < status.drives.size(); ++index) {
-        result["drives"].push_back(describe_drive(config, index, status.drives[index], report.drives[index]));
+        result["drives"].push_back(describe_drive(config, index, status, report.drives[index]));
     }
     for (const ShardStatus& shard : status.shards) result["shards"].push_back(describe_shard(config, shard));
     return result;

@@ -1,8 +1,8 @@
 // Planned maintenance of running nodes.
+#include "admin/forced_takeover.h"
 #include "cli/api_command.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
-#include "format/root.h"
 #include "local/launcher.h"
 #include "local/wait.h"
 
@@ -64,7 +64,19 @@ Status drain_controller(const AdminClient& client, const std::string& name, bool
                       format_cell(node->at("state")));
 }
 
-Result<Json> force_takeover(const AdminClient& client) {
+// Only the forced takeover itself finds out whether the logs have room to keep the later writes.
+Status check_later_writes_are_kept(const AdminClient& client) {
+    Result<Json> status;
+    const auto is_decided = [&] {
+        status = client.get_status();
+        return !status.ok() || !status->value("has_damaged_logs", false);
+    };
+    wait_until(is_decided, 2 * kTakeoverReportTimeout, kPollInterval);
+    return status.ok() && status->value("must_drop_later_writes", false) ? make_later_writes_error() : Status();
+}
+
+Result<Json> force_takeover(const AdminClient& client, bool may_drop_later_writes) {
+    const Json body{{"drop_later_writes", may_drop_later_writes}};
     Result<Json> status;
     const auto is_decided = [&] {
         status = client.get_status();
@@ -76,43 +88,21 @@ Result<Json> force_takeover(const AdminClient& client) {
     Json names = Json::array();
     for (const Json& node : status->at("controllers")) {
         const Status reply =
-            client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover").status();
+            client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover", body).status();
         if (!result.ok() && !absl::IsUnavailable(reply)) result = reply;
         if (reply.ok()) names.push_back(node.at("name"));
     }
     RETURN_IF_ERROR(result);
+    if (!may_drop_later_writes) RETURN_IF_ERROR(check_later_writes_are_kept(client));
     return Json{{"controllers", names}};
 }
 
-uint64_t get_log_device_bits(const Json& log_id) {
-    return std::strtoull(log_id.get<std::string>().c_str(), nullptr, 16) & kLogIdDeviceMask;
-}
-
-// The log id also changes with corruption, and is 0 at a controller that has never seen the drive. has_started_blank
-// is lost if both the drive and the controller restart.
-bool has_new_log_device(const Json& drive, const Json& old_log_id) {
-    if (drive.at("log_id") == old_log_id) return false;
-    const uint64_t old_bits = get_log_device_bits(old_log_id);
-    const uint64_t new_bits = get_log_device_bits(drive.at("log_id"));
-    return drive.value("has_started_blank", true) || (old_bits != 0 && new_bits != 0 && old_bits != new_bits);
-}
-
 // Follows a drive from the moment when it has started on a blank log device until it is full again.
-void follow_replacement(const AdminClient& client, const std::string& name, Json old_log_id,
-                        std::chrono::steady_clock::time_point start_time, uint32_t start_view) {
+void follow_replacement(const AdminClient& client, const std::string& name, const Json& old_device_id) {
     ProgressBar progress;
-    Json new_log_id;
-    const bool is_old_device_unknown = get_log_device_bits(old_log_id) == 0;
     for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
         const Result<Json> drive = get_node_status(client, "drive", name);
-        // A process that started before the command has the old device, whose id the controller may not have known.
-        const std::chrono::duration<double> elapsed_time = std::chrono::steady_clock::now() - start_time;
-        if (drive.ok() && drive->value("uptime_seconds", 0.0) > elapsed_time.count()) old_log_id = drive->at("log_id");
-        // The uptime omits a pause of the VM, but a controller's restart has ended the view that the old process knew.
-        const uint32_t first_view = drive.ok() ? drive->value("first_view", 0U) : 0;
-        if (is_old_device_unknown && first_view != 0 && first_view < start_view) old_log_id = drive->at("log_id");
-        if (drive.ok() && has_new_log_device(*drive, old_log_id)) new_log_id = drive->at("log_id");
-        if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") != new_log_id) {
+        if (!drive.ok() || drive->at("state") != "up" || drive->at("device_id") == old_device_id) {
             progress.show_progress(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
             continue;
         }
@@ -144,14 +134,11 @@ Status check_failure_budget(const Json& drive) {
 }
 
 Status replace_drive(const AdminClient& client, const ArrayTarget& target, const std::string& name) {
-    const auto start_time = std::chrono::steady_clock::now();
     const Result<Json> drive = get_settled_drive_status(client, name);
     RETURN_IF_ERROR(drive.status());
     if (const std::string obstacle = drive->at("replacement_obstacle"); !obstacle.empty()) {
         return make_error(StatusCode::kFailedPrecondition, "{}; `vdarray status` shows the next action", obstacle);
     }
-    const Result<Json> status = client.get_status();
-    RETURN_IF_ERROR(status.status());
     if (target.directory.empty()) {
         fmt::print(stderr,
                    "{0} can be replaced. Stop it, then start {0} with a blank log device.\n"
@@ -161,7 +148,7 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
         RETURN_IF_ERROR(stop_cluster_node(target.directory, name));
         RETURN_IF_ERROR(start_cluster_node(target.directory, name, true));
     }
-    follow_replacement(client, name, drive->at("log_id"), start_time, status->value("view", 0U));
+    follow_replacement(client, name, drive->at("device_id"));
     return {};
 }
 
@@ -190,11 +177,18 @@ void add_controller_maintenance_commands(CLI::App& group) {
     set_api_request(resume, request_resume, [](const Json&) {});
 
     CLI::App& force = *group.add_subcommand(
-        "force-takeover", "Serve with 5 restarted drives of 7, without the bucket, or from old or damaged log devices");
+        "force-takeover",
+        "Serve with 5 restarted drives of 7, without the bucket, or from copied or damaged log devices");
     force.add_flag("--accept-data-loss")
-        ->description("Acknowledged writes are lost if a log device is an old copy, and from a destroyed record on")
+        ->description("Acknowledged writes are lost if a log device is an old copy, or a record is destroyed")
         ->required();
-    set_api_request(force, force_takeover, [](const Json& result) {
+    const CLI::Option* drop_flag =
+        force.add_flag("--drop-later-writes")
+            ->description("Also give up the intact writes after a lost record, if they cannot be kept");
+    const auto request_takeover = [drop_flag](const AdminClient& client) {
+        return force_takeover(client, drop_flag->as<bool>());
+    };
+    set_api_request(force, request_takeover, [](const Json& result) {
         for (const Json& controller : result.at("controllers")) {
             fmt::print("{} proceeds with 5 drives per group, and without the bucket.\n", format_cell(controller));
         }

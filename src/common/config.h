@@ -81,6 +81,7 @@ struct Config {
         // Lets a benchmark on several machines keep its logs in memory. Off, because a power failure then loses
         // acknowledged writes. See journal/enforced-caveats.md.
         bool allow_volatile_device = false;
+        bool allow_unknown_device = false;
     } log;
 
     struct Drive {

@@ -72,6 +72,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                       "Minimum time between two sends from a worker to a drive."),
         bind_flag("log.allow_volatile_device", config.log.allow_volatile_device,
                   "Whether drives on several machines accept log devices in memory. For benchmarks only."),
+        bind_flag("log.allow_unknown_device", config.log.allow_unknown_device,
+                  "Whether drives on several machines format log devices whose model is not known to be durable."),
 
         bind_size("drive.data_capacity", config.drive.data_capacity, 16 * kMiB, 1024 * kTiB,
                   "Space for strips on each drive's local disk."),

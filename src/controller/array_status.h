@@ -64,6 +64,7 @@ struct ShardStatus {
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.
     bool has_inherited_records = false;
     uint8_t lagging_member_mask = 0;  // See Root::get_lagging_slots.
+    uint8_t slow_member_mask = 0;     // See SlowDriveDetector.
     uint32_t worker = 0;              // Of the owner.
     std::optional<ShardLoad> load;    // Absent until the owner has measured it.
     uint32_t log_drive_group = 0;     // From the catalog. Not sent to the peer.
@@ -81,7 +82,7 @@ struct ShardStatus {
     VDARRAY_TAGGED_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes,
                           replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
-                          holds, lost_map_volume_limit, origin_id)
+                          holds, lost_map_volume_limit, origin_id, slow_member_mask)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;

@@ -148,8 +148,10 @@ struct ForceTakeover {
     static constexpr MessageType kType = MessageType::kForceTakeover;
 
     ForceMode mode = ForceMode::kAcceptDataLoss;
+    bool accepts_copied_logs = false;
+    bool may_drop_later_writes = false;
 
-    VDARRAY_TAGGED_FIELDS(mode)
+    VDARRAY_TAGGED_FIELDS(mode, accepts_copied_logs, may_drop_later_writes)
 };
 
 // The remaining messages use a worker's connection. The receiver ignores them unless `view` is its session's.

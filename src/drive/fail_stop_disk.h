@@ -21,6 +21,7 @@ public:
 
     uint64_t get_size() const { return disk_.get_size(); }
     DiskProperties get_properties() const { return disk_.get_properties(); }
+    LogHead* get_external_head() const { return disk_.get_external_head(); }
     // True while writes are pending, and none has completed for kHangTimeout.
     bool is_hung() const;
     Task<> write_and_sync(uint64_t offset, Buffer data);

@@ -9,6 +9,22 @@ namespace {
 constexpr size_t kSignatureAreaSize = 128 * kKiB;
 constexpr size_t kScanChunkSize = 4 * kMiB;
 
+struct ForeignSignature {
+    size_t offset;
+    std::string_view magic;
+};
+constexpr std::array<ForeignSignature, 9> kForeignSignatures{{
+    {510, "\x55\xaa"},  // A partition table, FAT or NTFS.
+    {512, "LABELONE"},  // LVM.
+    {4086, "SWAPSPACE2"},
+    {0, "LUKS\xba\xbe"},
+    {0, "XFSB"},
+    {1080, "\x53\xef"},          // ext4.
+    {0, "\xfc\x4e\x2b\xa9"},     // MD RAID 1.1.
+    {4096, "\xfc\x4e\x2b\xa9"},  // MD RAID 1.2.
+    {4120, "\xc6\x85\x73\xf6"},  // bcache and bcachefs.
+}};
+
 bool is_zero_block(const uint8_t* block) {
     static constexpr std::array<uint8_t, kBlockSize> kZeros{};
     return std::memcmp(block, kZeros.data(), kBlockSize) == 0;
@@ -48,8 +64,6 @@ Task<Status> check_no_foreign_data(FailStopDisk& disk) {
     if (disk.get_properties().is_new) co_return Status();
     const Buffer start = co_await disk.read(0, kSignatureAreaSize);
     if (MirroredValue::contains_image(start)) co_return Status();
-    const bool has_partition_table = start.data()[510] == 0x55 && start.data()[511] == 0xaa;
-    if (has_partition_table) co_return make_foreign_data_error(0);
     // A crash during the first format can leave any bytes in the first block.
     const std::optional<uint64_t> offset = co_await find_data(disk, kBlockSize, disk.get_size());
     if (!offset) co_return Status();
@@ -58,6 +72,16 @@ Task<Status> check_no_foreign_data(FailStopDisk& disk) {
         *offset >= kSignatureAreaSize || !co_await find_data(disk, kCatalogRegion.offset, kCatalogRegion.get_end());
     if (may_be_log && co_await has_root_image(disk)) co_return Status();
     co_return make_foreign_data_error(*offset);
+}
+
+Task<Status> check_no_foreign_signature(FailStopDisk& disk) {
+    const Buffer superblocks = co_await disk.read(0, kSuperblockRegion.get_end());
+    for (const auto& [offset, magic] : kForeignSignatures) {
+        if (std::memcmp(superblocks.data() + offset, magic.data(), magic.size()) != 0) continue;
+        const ByteSpan block = superblocks.get_span().subspan(offset / kBlockSize * kBlockSize, kBlockSize);
+        if (!MirroredValue::contains_image(Buffer::copy_from(block))) co_return make_foreign_data_error(offset);
+    }
+    co_return Status();
 }
 
 }  // namespace vdarray

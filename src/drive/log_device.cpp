@@ -18,6 +18,23 @@ constexpr uint64_t kMaxReserveDivisor = 4;
 constexpr uint64_t kFlushThresholdDivisor = 4;
 constexpr size_t kMaxLostFragmentHeadersSize = 8 * kMiB;  // Half of the largest reply.
 
+void append_log_id(std::vector<uint64_t>& log_ids, uint64_t log_id) {
+    if (std::ranges::count(log_ids, log_id) > 0) return;
+    if (log_ids.size() >= kMaxFormerLogIdCount) log_ids.erase(log_ids.begin());
+    log_ids.push_back(log_id);
+}
+
+// Format version 3 stored each serial number as the revision of an entry with one of these sources.
+void move_legacy_token_serial_numbers(Superblock& superblock) {
+    for (size_t controller = 0; controller < kControllerCount; ++controller) {
+        const auto entry = std::ranges::find(superblock.log_progress, LogProgressEntry::kRefusalSource + 1 + controller,
+                                             &LogProgressEntry::source);
+        if (entry == superblock.log_progress.end()) continue;
+        superblock.token_serial_numbers[controller] = entry->progress.revision;
+        superblock.log_progress.erase(entry);
+    }
+}
+
 }  // namespace
 
 LogDevice::LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics)
@@ -44,6 +61,7 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
     if (!recovery.ok()) format(recovery, drive_index, random);
     CO_RETURN_IF_ERROR(co_await lease_.acquire(superblock_));
     if (recovery.ok()) CO_RETURN_IF_ERROR(co_await recover(random));
+    superblock_.disk_id = disk_.get_properties().disk_id;
     ++superblock_.boot_number;
     superblock_.durable_position = superblock_.boot_position;
     co_await stored_superblock_.wait_until_durable(store_superblock());
@@ -55,9 +73,11 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
 Task<Status> LogDevice::load_superblock(uint32_t drive_index, Random& random) {
+    CO_RETURN_IF_ERROR(co_await check_no_foreign_signature(disk_));
     Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
     if (superblock.ok()) {
         superblock_ = *std::move(superblock);
+        if (superblock_.disk_id == 0) move_legacy_token_serial_numbers(superblock_);
         co_return validate_superblock(drive_index);
     }
     CO_RETURN_IF_ERROR(co_await check_no_foreign_data(disk_));
@@ -66,7 +86,7 @@ Task<Status> LogDevice::load_superblock(uint32_t drive_index, Random& random) {
     if (!rebuilt_superblock) co_return superblock.status();
     superblock_ = *std::move(rebuilt_superblock);
     // Without the durable position, damage to the last writes would pass for unfinished writes.
-    replace_log_id(superblock.status(), random);
+    record_corruption(superblock.status(), random);
     std::erase(superblock_.former_log_ids, 0);
     co_return validate_superblock(drive_index);
 }
@@ -91,27 +111,59 @@ Task<Status> LogDevice::recover(Random& random) {
         });
     for (const RecordHeader& header : ring.salvaged_headers) get_shard(header.shard).salvaged_headers.push_back(header);
     superblock_.boot_position = ring.head_position;
+    const LogHead head = get_external_head();
+    const bool is_copy = (superblock_.disk_id != 0 && superblock_.disk_id != disk_.get_properties().disk_id) ||
+                         (ring.damage.ok() && std::tie(superblock_.log_generation, ring.head_position) <
+                                                  std::tie(head.log_generation, head.position));
+    if (is_copy) record_copy(random);
     if (!ring.damage.ok()) {
-        replace_log_id(ring.damage, random);
+        record_corruption(ring.damage, random);
         superblock_.damage_end_position = ring.head_position;
         superblock_.intact_fragment_count = ring.intact_fragment_count;
     }
     if (!metadata_damage.ok()) {
-        replace_log_id(metadata_damage, random);
+        record_corruption(metadata_damage, random);
         superblock_.former_log_ids.clear();
+        superblock_.copied_log_ids.clear();
     }
     flush_position_ = superblock_.damage_end_position;
     co_return Status();
 }
 
+LogHead LogDevice::get_external_head() const {
+    const LogHead* head = disk_.get_external_head();
+    return head != nullptr && head->device_id == superblock_.device_id ? *head : LogHead{};
+}
+
+void LogDevice::record_durable_write(LogPosition write_position) {
+    acknowledged_position_ = std::max(acknowledged_position_, write_position + kBlockSize);
+    if (LogHead* head = disk_.get_external_head())
+        *head = {superblock_.device_id, superblock_.log_generation, acknowledged_position_};
+}
+
 // Under a new id the drive is no member, so its lack of a record proves nothing. Its fragments can still be read.
-void LogDevice::replace_log_id(const Status& damage, Random& random) {
+uint64_t LogDevice::replace_log_id(Random& random) {
+    superblock_.log_generation = std::max(superblock_.log_generation, get_external_head().log_generation) + 1;
+    return std::exchange(superblock_.log_id, random.generate_id());
+}
+
+void LogDevice::record_corruption(const Status& damage, Random& random) {
     spdlog::error("the log device is corrupt, and rejoins with its intact fragments: {}", get_message(damage));
     metrics_.corruptions.Increment();
-    std::vector<uint64_t>& former_ids = superblock_.former_log_ids;
-    if (former_ids.size() >= kMaxFormerLogIdCount) former_ids.erase(former_ids.begin());
-    const uint64_t log_id = (superblock_.log_id & kLogIdDeviceMask) | (random.generate_id() & ~kLogIdDeviceMask);
-    former_ids.push_back(std::exchange(superblock_.log_id, log_id));
+    for (const uint64_t log_id : superblock_.copied_log_ids) append_log_id(superblock_.former_log_ids, log_id);
+    append_log_id(superblock_.former_log_ids, replace_log_id(random));
+}
+
+void LogDevice::record_copy(Random& random) {
+    spdlog::warn("the log device is a copy, and counts as failed until its drive group has admitted it");
+    for (const uint64_t log_id : superblock_.former_log_ids) append_log_id(superblock_.copied_log_ids, log_id);
+    append_log_id(superblock_.copied_log_ids, replace_log_id(random));
+}
+
+bool LogDevice::has_copied_catalog() {
+    const std::optional<Root>& root = get_metadata(kCatalogShard).root;
+    const size_t slot = superblock_.drive_index % kDriveGroupSize;
+    return root && std::ranges::count(superblock_.copied_log_ids, root->members[slot].log_id) > 0;
 }
 
 Status LogDevice::validate_superblock(uint32_t drive_index) const {
@@ -167,6 +219,7 @@ void LogDevice::format(const Status& cause, uint32_t drive_index, Random& random
                    .ring_size = (disk_.get_size() - kLogRingOffset) / kBlockSize * kBlockSize,
                    .ring_key = random.generate_id(),
                    .lock_id = disk_.get_properties().lock_id};
+    superblock_.device_id = superblock_.log_id;
 }
 
 void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root> root) {
@@ -180,7 +233,8 @@ void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root>
         superblock_.array_id = root->array_id;
         metadata.root = std::move(root);
     }
-    metadata.log = {superblock_.log_id, superblock_.drive_index, superblock_.ring_size, superblock_.ring_key};
+    metadata.log = {superblock_.log_id,   superblock_.drive_index, superblock_.ring_size,
+                    superblock_.ring_key, superblock_.device_id,   superblock_.disk_id};
     shard.stored_metadata.store_value(encode(metadata));
 }
 
@@ -228,6 +282,14 @@ void LogDevice::record_watermarks(const LogWatermarks& watermarks) {
             watermark.member.log_id == stored.member.log_id && watermark.position < stored.position;
         if (!is_member(slot, watermark.member) || (is_reverted && is_member(slot, stored.member))) continue;
         stored = watermark;
+        has_unstored_log_progress_ = true;
+    }
+}
+
+void LogDevice::raise_token_serial_numbers(const TokenSerialNumbers& serial_numbers) {
+    for (size_t controller = 0; controller < kControllerCount; ++controller) {
+        if (serial_numbers[controller] <= superblock_.token_serial_numbers[controller]) continue;
+        superblock_.token_serial_numbers[controller] = serial_numbers[controller];
         has_unstored_log_progress_ = true;
     }
 }

@@ -23,6 +23,11 @@ public:
 
     uint64_t get_log_id() const { return superblock_.log_id; }
     const std::vector<uint64_t>& get_former_log_ids() const { return superblock_.former_log_ids; }
+    const std::vector<uint64_t>& get_copied_log_ids() const { return superblock_.copied_log_ids; }
+    uint64_t get_device_id() const { return superblock_.device_id; }
+    bool has_copied_catalog();  // See DriveHeartbeat::Reply.
+    // Call before a write of the ring is acknowledged. See Disk::get_external_head.
+    void record_durable_write(LogPosition write_position);
     ArrayId get_array_id() const { return superblock_.array_id; }  // That of the stored roots.
 
     const ShardMetadata& get_metadata(ShardId shard) { return get_shard(shard).metadata; }
@@ -36,6 +41,8 @@ public:
     void record_log_progress(const LogProgressEntry& entry);
     const LogWatermarks& get_watermarks() const { return superblock_.watermarks; }
     void record_watermarks(const LogWatermarks& watermarks);
+    const TokenSerialNumbers& get_token_serial_numbers() const { return superblock_.token_serial_numbers; }
+    void raise_token_serial_numbers(const TokenSerialNumbers& serial_numbers);
     Task<> store_log_progress();
     // Returns once a write that was issued after the call is durable. Needs no space in the ring.
     Task<> probe_writes() { return stored_superblock_.wait_until_durable(store_superblock()); }
@@ -90,7 +97,11 @@ private:
     Task<Status> recover(Random& random);
     Status validate_superblock(uint32_t drive_index) const;
     Task<Status> load_shard(ShardId id);
-    void replace_log_id(const Status& damage, Random& random);
+    LogHead get_external_head() const;
+    // Returns the previous id.
+    uint64_t replace_log_id(Random& random);
+    void record_corruption(const Status& damage, Random& random);
+    void record_copy(Random& random);
     void format(const Status& cause, uint32_t drive_index, Random& random);
     MirroredValue::Generation store_superblock();
     Task<> run_trim(ShardId id);
@@ -108,6 +119,7 @@ private:
     std::map<ShardId, Shard> shards_;
     LogPosition durable_tail_position_ = 0;  // Recovery starts here or later, so only earlier space is reused.
     LogPosition flush_position_ = 0;         // Shards with fragments below this are asked to flush.
+    LogPosition acknowledged_position_ = 0;  // In this boot. A recovered ring ends here or later.
     LogPosition reported_damage_end_ = 0;
     bool has_unstored_log_progress_ = false;
     TaskScope scope_;

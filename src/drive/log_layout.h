@@ -54,10 +54,16 @@ struct Superblock {
     std::vector<uint64_t> former_log_ids;  // See Fence::Reply.
     ArrayId array_id = 0;                  // For a device that has lost every root.
     LogWatermarks watermarks;              // Of this drive's group.
+    uint64_t device_id = 0;                // See DriveHeartbeat::Reply.
+    uint64_t disk_id = 0;                  // See DiskProperties. 0 in format versions 1 to 3.
+    uint64_t log_generation = 0;           // Rises with each change of `log_id`.
+    std::vector<uint64_t> copied_log_ids;  // See Fence::Reply.
+    TokenSerialNumbers token_serial_numbers{};
 
     VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
                           durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
-                          intact_fragment_count, former_log_ids, array_id, watermarks)
+                          intact_fragment_count, former_log_ids, array_id, watermarks, kSinceVersion4, device_id,
+                          disk_id, log_generation, copied_log_ids, token_serial_numbers)
 };
 
 // The members of the superblock that cannot be derived from the ring.
@@ -66,8 +72,10 @@ struct LogIdentity {
     uint32_t drive_index = 0;
     uint64_t ring_size = 0;
     uint64_t ring_key = 0;
+    uint64_t device_id = 0;
+    uint64_t disk_id = 0;
 
-    VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key)
+    VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, kSinceVersion4, device_id, disk_id)
 };
 
 // The contents of a shard's region.

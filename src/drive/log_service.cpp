@@ -51,7 +51,6 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       directory_(*runtime.directory),
       slot_(drive_index % kDriveGroupSize),
       member_{device.get_log_id(), runtime.random.generate_id()},
-      has_started_blank_(device.get_array_id() == 0),
       device_(device),
       metrics_(metrics),
       strips_(strips),
@@ -170,9 +169,13 @@ void LogService::handle_append(Channel& channel, const Message& message) {
     for (const FragmentView& fragment : selected_fragments_) {
         first_position = std::min(first_position, device_.store_fragment(fragment));
     }
-    device_.get_writer().notify_when_durable(
-        first_position, [this, caller = Caller{channel.shared_from_this(), message.request_id},
-                         reply = std::move(reply), arrival_time] { complete_append(caller, reply, arrival_time); });
+    device_.get_writer().notify_when_durable(first_position,
+                                             [this, caller = Caller{channel.shared_from_this(), message.request_id},
+                                              reply = std::move(reply), arrival_time, first_position] {
+                                                 if (first_position != FragmentIndex::kNoPosition)
+                                                     device_.record_durable_write(first_position);
+                                                 complete_append(caller, reply, arrival_time);
+                                             });
 }
 
 void LogService::complete_append(const Caller& caller, const Append::Reply& reply, Instant arrival_time) {
@@ -220,7 +223,6 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
     if (request.presence) {
         presences_[request.controller] = {*request.presence, now, caller.channel.get()};
         directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
-        if (first_view_ == Epoch{} && request.presence->is_active) first_view_ = request.presence->last_view;
     }
     DriveHeartbeat::Reply reply{.member = member_,
                                 .array_id = device_.get_array_id(),
@@ -228,9 +230,9 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .log_capacity_bytes = device_.get_capacity_bytes(),
                                 .log_used_bytes = device_.get_used_bytes(),
                                 .log_durable_position = device_.get_writer().get_durable_position(),
-                                .has_started_blank = has_started_blank_,
+                                .device_id = device_.get_device_id(),
+                                .has_copied_catalog = device_.has_copied_catalog(),
                                 .uptime = now - start_time_,
-                                .first_view = first_view_,
                                 .is_log_hung = device_.is_hung(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
                                 .local_disk = strips_.get_status()};
@@ -259,7 +261,8 @@ void LogService::handle_request(Caller caller, const Fence& request) {
     Fence::Reply reply{.root = metadata.root,
                        .held = device_.get_index(shard).get_held_records(),
                        .former_log_ids = device_.get_former_log_ids(),
-                       .lost_fragment_headers = device_.encode_lost_fragment_headers(shard)};
+                       .lost_fragment_headers = device_.encode_lost_fragment_headers(shard),
+                       .copied_log_ids = device_.get_copied_log_ids()};
     pending_replies_.spawn(reply_when_durable(std::move(caller), shard, std::move(reply)));
 }
 
@@ -307,7 +310,9 @@ void LogService::handle_request(Caller caller, const ExchangeLogProgress& reques
     if (request.array_id != device_.get_array_id()) return caller.send_reply(ExchangeLogProgress::Reply{});
     for (const LogProgressEntry& entry : request.entries) device_.record_log_progress(entry);
     device_.record_watermarks(request.watermarks);
-    const ExchangeLogProgress::Reply reply{device_.get_log_progress(), device_.get_watermarks()};
+    device_.raise_token_serial_numbers(request.token_serial_numbers);
+    const ExchangeLogProgress::Reply reply{device_.get_log_progress(), device_.get_watermarks(),
+                                           device_.get_token_serial_numbers()};
     if (!request.must_be_durable) return caller.send_reply(reply);
     pending_replies_.spawn(forward_result(device_.store_log_progress(),
                                           [caller = std::move(caller), reply](Unit) { caller.send_reply(reply); }));

@@ -67,9 +67,7 @@ private:
     NodeDirectory& directory_;
     size_t slot_;
     Member member_;
-    const bool has_started_blank_;
     const Instant start_time_ = executor_.get_time();
-    Epoch first_view_;
     LogDevice& device_;
     LogMetrics& metrics_;
     StripService& strips_;

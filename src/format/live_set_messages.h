@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "format/bucket_token.h"
 #include "format/lineage.h"
 #include "format/strip_messages.h"
 
@@ -27,7 +28,7 @@ struct UpdateLiveSet {
         std::vector<SegmentId> lost_segments;  // The lowest ones whose strip has no valid copy and cannot be rebuilt.
         uint64_t audit_number = 0;             // Changes when the drive suspects that the bucket has changed.
 
-        VDARRAY_FIELDS(has_missing_copies, lost_segments, audit_number)
+        VDARRAY_TAGGED_FIELDS(has_missing_copies, lost_segments, audit_number)
     };
 
     ArrayId array_id = 0;
@@ -43,25 +44,8 @@ struct UpdateLiveSet {
     // The set lacks the segments below an unreadable footer, so it changes neither the floor nor a strip that it omits.
     bool is_partial = false;
 
-    VDARRAY_FIELDS(array_id, lineage, shard_count, shard, epoch, stream_id, message_index, changes, segment_floor,
-                   is_partial)
-};
-
-// The contents of the object at get_token_key().
-struct BucketToken {
-    static constexpr uint32_t kMaxUploadTimeMs = 15000;
-
-    uint64_t history_id = 0;  // Changes when the bucket has lost the previous token.
-    uint64_t serial_number = 0;
-    uint32_t nonce = 0;
-    // The duration of the writer's previous upload, at most kMaxUploadTimeMs, if is_recorded(). Otherwise any higher
-    // value. Releases before 0.5 wrote a random one.
-    uint32_t upload_time_ms = UINT32_MAX;
-
-    // True if the catalog's drives had stored `serial_number` before the upload began.
-    bool is_recorded() const { return upload_time_ms <= kMaxUploadTimeMs; }
-    auto operator<=>(const BucketToken&) const = default;
-    VDARRAY_FIELDS(history_id, serial_number, nonce, upload_time_ms)
+    VDARRAY_TAGGED_FIELDS(array_id, lineage, shard_count, shard, epoch, stream_id, message_index, changes,
+                          segment_floor, is_partial)
 };
 
 // Log port. The drive reads the token of `controller` from the bucket that it reaches.
@@ -71,13 +55,13 @@ struct ReadBucketToken {
         std::optional<BucketToken> token;  // Absent if the object is absent or malformed.
         bool is_verified = false;          // By the last SetBucketVerdict.
 
-        VDARRAY_FIELDS(token, is_verified)
+        VDARRAY_TAGGED_FIELDS(token, is_verified)
     };
 
     ArrayId array_id = 0;
     ControllerIndex controller = 0;
 
-    VDARRAY_FIELDS(array_id, controller)
+    VDARRAY_TAGGED_FIELDS(array_id, controller)
 };
 
 // Log port, not answered. Follows a ReadBucketToken on the same connection.
@@ -86,7 +70,7 @@ struct SetBucketVerdict {
 
     bool is_array_bucket = false;
 
-    VDARRAY_FIELDS(is_array_bucket)
+    VDARRAY_TAGGED_FIELDS(is_array_bucket)
 };
 
 // Log port, not answered. The array's bucket has a token of `controller` with at least `serial_number`.
@@ -97,7 +81,7 @@ struct SetExpectedToken {
     ControllerIndex controller = 0;
     uint64_t serial_number = 0;
 
-    VDARRAY_FIELDS(array_id, controller, serial_number)
+    VDARRAY_TAGGED_FIELDS(array_id, controller, serial_number)
 };
 
 // Log port. Starts a verification, which replaces a running one. LocalDiskStatus::verification has its progress.
@@ -107,7 +91,7 @@ struct VerifyStrips {
     uint64_t id = 0;
     bool is_quick = false;  // Compares names and sizes, and reads no intact strip.
 
-    VDARRAY_FIELDS(id, is_quick)
+    VDARRAY_TAGGED_FIELDS(id, is_quick)
 };
 
 }  // namespace vdarray

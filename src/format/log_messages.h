@@ -32,15 +32,15 @@ struct ControllerPresence {
     bool may_write_tokens = false;    // See CloneDetector.
     bool has_detected_clone = false;  // Another process keeps replacing its token.
 
-    VDARRAY_FIELDS(fitness, partial_fitness, lateness, is_handing_over, is_active, has_recent_fault, reachable_slots,
-                   last_view, node, may_write_tokens, has_detected_clone)
+    VDARRAY_TAGGED_FIELDS(fitness, partial_fitness, lateness, is_handing_over, is_active, has_recent_fault,
+                          reachable_slots, last_view, node, may_write_tokens, has_detected_clone)
 };
 
 struct ObservedPresence {
     ControllerPresence presence;
     Duration age{};  // Since the heartbeat that carried `presence`.
 
-    VDARRAY_FIELDS(presence, age)
+    VDARRAY_TAGGED_FIELDS(presence, age)
 };
 
 // Whether the bucket that a node reaches is the array's.
@@ -54,7 +54,7 @@ struct StripVerification {
     uint64_t repaired_count = 0;
     std::string error;  // Why it ended early.
 
-    VDARRAY_FIELDS(id, is_running, remaining_bytes, repaired_count, error)
+    VDARRAY_TAGGED_FIELDS(id, is_running, remaining_bytes, repaired_count, error)
 };
 
 struct LocalDiskStatus {
@@ -73,9 +73,9 @@ struct LocalDiskStatus {
     StripVerification verification;
     std::string write_error;  // Of the latest write of a strip file. Empty if it succeeded.
 
-    VDARRAY_FIELDS(capacity_bytes, used_bytes, is_reconciled, is_complete, refill_remaining_bytes,
-                   refill_bytes_per_second, repaired_strip_count, absent_object_count, lost_strip_count,
-                   foreign_strip_count, audit_number, bucket_identity, verification, write_error)
+    VDARRAY_TAGGED_FIELDS(capacity_bytes, used_bytes, is_reconciled, is_complete, refill_remaining_bytes,
+                          refill_bytes_per_second, repaired_strip_count, absent_object_count, lost_strip_count,
+                          foreign_strip_count, audit_number, bucket_identity, verification, write_error)
 };
 
 // Answered at once. The first request on every connection.
@@ -88,10 +88,11 @@ struct DriveHeartbeat {
         uint64_t log_capacity_bytes = 0;  // Excludes reserved space.
         uint64_t log_used_bytes = 0;
         uint64_t log_durable_position = 0;
-        bool has_started_blank = false;        // This process found no array id on its log device.
-        Duration uptime{};                     // Of this process.
-        Epoch first_view;                      // The first that an active controller sent to this process.
-        bool is_log_hung = false;              // See FailStopDisk::is_hung.
+        // Chosen when the log device is formatted. 0 if that was in format versions 1 to 3.
+        uint64_t device_id = 0;
+        bool has_copied_catalog = false;  // Its catalog root names one of Fence::Reply::copied_log_ids in its slot.
+        Duration uptime{};                // Of this process.
+        bool is_log_hung = false;         // See FailStopDisk::is_hung.
         std::vector<ShardId> shards_to_flush;  // Those that pin the oldest log space, once the log is filling.
         std::vector<NodeRefusal> refusals;     // Only for a request with a presence.
         // Absent if the controller sent no presence, or if the connection that carried its last one has closed.
@@ -99,15 +100,15 @@ struct DriveHeartbeat {
         LocalDiskStatus local_disk;
         ObjectStoreStatus object_store;
 
-        VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, log_durable_position,
-                       has_started_blank, uptime, first_view, is_log_hung, shards_to_flush, refusals, controllers,
-                       local_disk, object_store)
+        VDARRAY_TAGGED_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, log_durable_position,
+                              device_id, has_copied_catalog, uptime, is_log_hung, shards_to_flush, refusals,
+                              controllers, local_disk, object_store)
     };
 
     ControllerIndex controller = 0;
     std::optional<ControllerPresence> presence;  // Sent by one connection per controller.
 
-    VDARRAY_FIELDS(controller, presence)
+    VDARRAY_TAGGED_FIELDS(controller, presence)
 };
 
 struct ShardEpoch {
@@ -183,13 +184,15 @@ struct Fence {
         std::vector<uint64_t> former_log_ids;
         // A RecordHeader for each unflushed record whose fragment was damaged at start-up, apart from that header.
         Bytes lost_fragment_headers;
+        std::vector<uint64_t>
+            copied_log_ids;  // Of the logs that the device is a copy of. It can lack their last changes.
 
-        VDARRAY_FIELDS(rejection, root, held, former_log_ids, lost_fragment_headers)
+        VDARRAY_TAGGED_FIELDS(rejection, root, held, former_log_ids, lost_fragment_headers, copied_log_ids)
     };
 
     ShardPromise promise;
 
-    VDARRAY_FIELDS(promise)
+    VDARRAY_TAGGED_FIELDS(promise)
 };
 
 // Raises the promise to the root's epoch and view, and keeps the root with the higher version. The reply is sent once
@@ -199,12 +202,12 @@ struct StoreRoot {
     struct Reply {
         std::optional<ShardPromise> rejection;
 
-        VDARRAY_FIELDS(rejection)
+        VDARRAY_TAGGED_FIELDS(rejection)
     };
 
     Root root;
 
-    VDARRAY_FIELDS(root)
+    VDARRAY_TAGGED_FIELDS(root)
 };
 
 // Not answered. Ignored unless it names the drive's durable root and passes the epoch check. The drive then frees the
@@ -216,7 +219,7 @@ struct RootCommitted {
     Epoch epoch;
     uint64_t revision = 0;
 
-    VDARRAY_FIELDS(shard, epoch, revision)
+    VDARRAY_TAGGED_FIELDS(shard, epoch, revision)
 };
 
 // The reply's attachment holds the requested records that the drive has, in ascending order: a RecordHeader each for
@@ -256,13 +259,13 @@ struct QueryShard {
         std::optional<Root> root;
         std::vector<HeldRecords> held;  // As in Fence::Reply. Empty unless `lists_records`.
 
-        VDARRAY_FIELDS(promise, root, held)
+        VDARRAY_TAGGED_FIELDS(promise, root, held)
     };
 
     ShardId shard = 0;
     bool lists_records = false;
 
-    VDARRAY_FIELDS(shard, lists_records)
+    VDARRAY_TAGGED_FIELDS(shard, lists_records)
 };
 
 // The one request from a drive to a controller, on its first peer port.
@@ -275,7 +278,7 @@ struct AnnounceDrive {
     DriveNodeConfig node;
     std::string refusal;  // If not empty, why the drive refuses to start.
 
-    VDARRAY_FIELDS(node, refusal)
+    VDARRAY_TAGGED_FIELDS(node, refusal)
 };
 
 }  // namespace vdarray

@@ -21,8 +21,6 @@ struct LogProgress {
 struct LogProgressEntry {
     // The source of the evidence against a refused drive group. The lower sources are controller indexes.
     static constexpr uint8_t kRefusalSource = kControllerCount;
-    // Plus a controller index. Such an entry names no shard, and its revision is the serial number of a bucket token.
-    static constexpr uint8_t kFirstTokenSource = kRefusalSource + 1;
 
     uint8_t drive_group = 0;
     uint8_t source = 0;
@@ -41,6 +39,9 @@ struct LogWatermark {
 };
 using LogWatermarks = std::array<LogWatermark, kDriveGroupSize>;
 
+// By controller, the highest BucketToken::serial_number whose upload may have begun.
+using TokenSerialNumbers = std::array<uint64_t, kControllerCount>;
+
 // This many fit in a superblock that lists every shard. Beyond it, a drive drops the least recently changed entry.
 constexpr size_t kMaxLogProgressEntryCount = 112;
 
@@ -50,16 +51,18 @@ struct ExchangeLogProgress {
     struct Reply {
         std::vector<LogProgressEntry> entries;
         LogWatermarks watermarks;
+        TokenSerialNumbers token_serial_numbers{};
 
-        VDARRAY_FIELDS(entries, watermarks)
+        VDARRAY_TAGGED_FIELDS(entries, watermarks, token_serial_numbers)
     };
 
     ArrayId array_id = 0;
     std::vector<LogProgressEntry> entries;
     bool must_be_durable = false;  // Before the reply. Otherwise, `entries` are durable within about a second.
     LogWatermarks watermarks;      // Of the drive's own group. It keeps those of the members that its roots name.
+    TokenSerialNumbers token_serial_numbers{};  // The drive keeps the higher ones.
 
-    VDARRAY_FIELDS(array_id, entries, must_be_durable, watermarks)
+    VDARRAY_TAGGED_FIELDS(array_id, entries, must_be_durable, watermarks, token_serial_numbers)
 };
 
 // To the other controller: returns the progress of every shard of `array_id` that its process knows of.
@@ -70,12 +73,12 @@ struct GetLogProgress {
         bool has_refused_logs = false;        // The bucket has shown it that a drive group is on old log devices.
         std::vector<Member> accepted_drives;  // The operator has accepted that their log devices lack data.
 
-        VDARRAY_FIELDS(shards, has_refused_logs, accepted_drives)
+        VDARRAY_TAGGED_FIELDS(shards, has_refused_logs, accepted_drives)
     };
 
     ArrayId array_id = 0;
 
-    VDARRAY_FIELDS(array_id)
+    VDARRAY_TAGGED_FIELDS(array_id)
 };
 
 }  // namespace vdarray

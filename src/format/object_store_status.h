@@ -23,7 +23,7 @@ struct ObjectStoreStatus {
     bool has_versioning = false;
 
     bool operator==(const ObjectStoreStatus&) const = default;
-    VDARRAY_FIELDS(access, error, error_count, has_expiration_rule, has_versioning)
+    VDARRAY_TAGGED_FIELDS(access, error, error_count, has_expiration_rule, has_versioning)
 };
 
 }  // namespace vdarray

@@ -19,9 +19,6 @@ namespace vdarray {
 constexpr size_t kMaxDataRootSize = 28 * kKiB;
 constexpr size_t kMaxCatalogRootSize = 2 * kMiB;
 
-// Corruption keeps these bits of a log id, so they tell it from a replacement of the device. They are 0 if unknown.
-constexpr uint64_t kLogIdDeviceMask = uint64_t{0xffff} << 48;
-
 // One run of one drive process on one formatted log device. The default value is a vacant slot.
 struct Member {
     uint64_t log_id = 0;
@@ -122,14 +119,18 @@ struct Root {
     std::vector<HeldRoot> held_roots;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
     LaggingMembers lagging_members;
-    // Unix time of the catalog's last takeover or update. For a data shard, see get_accepted_loss_time_ms().
-    uint64_t catalog_change_time_ms = 0;
+    uint64_t catalog_change_time_ms = 0;  // Unix time of the catalog's last takeover or update.
+    // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
+    uint64_t accepted_loss_time_ms = 0;
     TimelineHistory history;  // Only of the catalog. The `view` of a data shard names its timelines.
 
-    // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
-    uint64_t get_accepted_loss_time_ms() const { return catalog_change_time_ms; }
+    // Format version 3 stored a data shard's `accepted_loss_time_ms` in `catalog_change_time_ms`.
+    void move_legacy_loss_time() {
+        if (shard != kCatalogShard && catalog_change_time_ms != 0)
+            accepted_loss_time_ms = std::exchange(catalog_change_time_ms, 0);
+    }
     void record_accepted_loss(uint64_t unix_time_ms) {
-        catalog_change_time_ms = std::max(unix_time_ms, catalog_change_time_ms + 1);
+        accepted_loss_time_ms = std::max(unix_time_ms, accepted_loss_time_ms + 1);
     }
     auto get_version() const { return std::tuple(epoch, revision); }
     // The members that still count toward the failure budget.
@@ -147,7 +148,8 @@ struct Root {
 
     VDARRAY_TAGGED_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces,
                           checkpoint, kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots,
-                          unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms, kSinceVersion4, history)
+                          unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms, kSinceVersion4,
+                          history, accepted_loss_time_ms)
 };
 
 }  // namespace vdarray

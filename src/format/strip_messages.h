@@ -46,7 +46,7 @@ struct ReportStrip {
 
     StripKey key;
 
-    VDARRAY_FIELDS(key)
+    VDARRAY_TAGGED_FIELDS(key)
 };
 
 // The drive removes the local copies, and makes one attempt to delete each object. Success means that all are deleted.
@@ -57,7 +57,7 @@ struct DeleteStrips {
 
     std::vector<StripKey> keys;
 
-    VDARRAY_FIELDS(keys)
+    VDARRAY_TAGGED_FIELDS(keys)
 };
 
 // The drive downloads the object, which need not be live. Success means that its checksum is valid.
@@ -68,7 +68,7 @@ struct VerifyObject {
     StripKey key;
     HoldId hold_id = kNoHold;  // An earlier success for this hold, as under a previous owner, replaces the download.
 
-    VDARRAY_FIELDS(key, hold_id)
+    VDARRAY_TAGGED_FIELDS(key, hold_id)
 };
 
 struct StripEntry {

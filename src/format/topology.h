@@ -34,7 +34,10 @@ struct Topology {
     uint32_t original_drive_group_count = 0;
     std::vector<DriveNodeConfig> drives;  // Empty in a catalog of format version 1.
     std::vector<LogLocation> logs;        // By shard id.
+    // By drive: the last DriveHeartbeat::Reply::device_id that a leader has received. Absent entries are 0.
+    std::vector<uint64_t> device_ids;
 
+    uint64_t get_device_id(size_t drive) const { return drive < device_ids.size() ? device_ids[drive] : 0; }
     size_t get_drive_group_count() const { return drives.size() / kDriveGroupSize; }
     size_t get_log_drive_group(ShardId shard) const {
         return shard == kCatalogShard ? kCatalogDriveGroup : logs[shard].drive_group;
@@ -45,7 +48,7 @@ struct Topology {
         return is_expanded ? choose_log_drive_group(shard, get_drive_group_count()) : get_log_drive_group(shard);
     }
 
-    VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs)
+    VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs, kSinceVersion4, device_ids)
 };
 
 // The topology of an array that was created on the first `drive_group_count` drive groups of `config`. The logs of

@@ -1,6 +1,7 @@
 #include "io/file_disk.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -9,6 +10,8 @@
 
 #include "common/files.h"
 #include "io/async_file.h"
+#include "io/block_device.h"
+#include "io/log_head_file.h"
 
 namespace vdarray {
 namespace {
@@ -27,6 +30,7 @@ public:
         uint64_t size = 0;
         bool is_direct = false;
         DiskProperties properties;
+        std::shared_ptr<LogHead> external_head;
     };
 
     FileDisk(Reactor& reactor, FileDescriptor descriptor, Options options)
@@ -36,10 +40,12 @@ public:
           size_(options.size),
           is_direct_(options.is_direct),
           properties_(options.properties),
+          external_head_(std::move(options.external_head)),
           reads_(reactor) {}
 
     uint64_t get_size() const override { return size_; }
     DiskProperties get_properties() const override { return properties_; }
+    LogHead* get_external_head() override { return external_head_.get(); }
 
     Future<Status> write_and_sync(uint64_t offset, Buffer data) override {
         ASSERT_INVARIANT(offset + data.size() <= size_, "offset={} length={} size={}", offset, data.size(), size_);
@@ -82,6 +88,7 @@ private:
     const uint64_t size_;
     const bool is_direct_;
     const DiskProperties properties_;
+    const std::shared_ptr<LogHead> external_head_;
     Instant next_path_check_time_;
     TaskScope reads_;
 };
@@ -152,7 +159,14 @@ Result<std::unique_ptr<Disk>> open_file_disk(Reactor& reactor, const std::string
         const Result<uint64_t> lock_id = make_lock_id(options.file_status.st_rdev);
         RETURN_IF_ERROR(lock_id.status());
         options.properties.lock_id = *lock_id;
+    } else if (Result<std::shared_ptr<LogHead>> head = map_log_head_file(path); head.ok()) {
+        options.external_head = *std::move(head);
+    } else {  // The log file can fill its file system.
+        spdlog::warn("a copy that overwrites log_path={} will not be detected: {}", path, get_message(head.status()));
     }
+    const Result<uint64_t> disk_id = compute_disk_id(path);
+    RETURN_IF_ERROR(disk_id.status());
+    options.properties.disk_id = *disk_id;
     return std::make_unique<FileDisk>(reactor, std::move(file), std::move(options));
 }
 

@@ -17,6 +17,7 @@ public:
 
     uint64_t get_size() const override { return disk_->get_size(); }
     DiskProperties get_properties() const override { return disk_->get_properties(); }
+    LogHead* get_external_head() override { return disk_->get_external_head(); }
     Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
         return submit_request<Result<Buffer>>(length, [=, this] { return disk_->read(offset, length); });
     }

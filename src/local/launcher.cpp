@@ -142,6 +142,11 @@ Status check_service(const ClusterPlan& plan, const AdminClient& client, bool is
         const Result<Json> status = client.restrict_to(get_admin_url(plan.config, node)).get_status();
         RETURN_IF_ERROR(status.status());
         const std::string health = status->at("health");
+        if (status->value("has_copied_logs", false)) {
+            const Json& problem = status->at("problems")[0];
+            return make_error(StatusCode::kFailedPrecondition, "the nodes are running, but {}. {}",
+                              problem.value("description", ""), problem.value("action", ""));
+        }
         if (health == "stalled" || (health == "degraded" && !is_degraded_accepted)) {
             return make_error(StatusCode::kUnavailable, "{}", status->at("problems")[0].value("description", ""));
         }
@@ -161,7 +166,7 @@ Status wait_for_service(const ClusterPlan& plan) {
     const auto is_finished = [&](bool is_degraded_accepted) {
         for (const ClusterNode& node : plan.cluster.nodes) processes.Update(check_is_running(plan, node));
         service = check_service(plan, client, is_degraded_accepted);
-        return service.ok() || !processes.ok();
+        return service.ok() || absl::IsFailedPrecondition(service) || !processes.ok();
     };
     if (!wait_until([&] { return is_finished(true); }, kServiceTimeout, 25ms)) {
         return make_error(
@@ -171,7 +176,7 @@ Status wait_for_service(const ClusterPlan& plan) {
     }
     // Shard owners and drive membership settle moments later. A long refill is not waited for.
     wait_until([&] { return is_finished(false); }, kHealthTimeout, 25ms);
-    return processes;
+    return absl::IsFailedPrecondition(service) ? service : processes;
 }
 
 Result<ClusterNode*> find_node(ClusterFile& cluster, const std::string& name) {

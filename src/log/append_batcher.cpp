@@ -34,6 +34,9 @@ constexpr Duration kMinLatencyGrowth = 1us;  // Per append.
 constexpr Duration kResendCostPerByte = 30ns;  // 33 MB/s of fragments.
 constexpr Duration kResendBurst = 50ms;
 
+// Without appends for this long, the latencies of the last ones are obsolete.
+constexpr Duration kLatencySampleLifetime = 2s;
+
 }  // namespace
 
 AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration batch_interval)
@@ -42,8 +45,10 @@ AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration ba
       batch_interval_(batch_interval),
       batch_timer_(executor),
       resend_timer_(executor),
-      check_timer_(executor) {
+      check_timer_(executor),
+      sample_timer_(executor) {
     drives_.set_observer(this);
+    sample_latencies();
 }
 
 AppendBatcher::~AppendBatcher() { drives_.set_observer(nullptr); }
@@ -154,6 +159,23 @@ void AppendBatcher::rank_slots() {
         return std::tuple(has_slot(silent_slots_, slot), std::max(latencies[slot], slow_threshold),
                           (slot + kDriveGroupSize - rotation_) % kDriveGroupSize);
     });
+}
+
+// A drive that is avoided has no new latency, so its last one counts while the other drives receive appends.
+void AppendBatcher::sample_latencies() {
+    sample_timer_.start(SlowDriveDetector::kSampleInterval, [this] { sample_latencies(); });
+    const Instant now = executor_.get_time();
+    const bool has_recent_append = std::ranges::any_of(
+        targets_, [now](const Target& target) { return now - target.append_progress_time < kLatencySampleLifetime; });
+    SlowDriveDetector::Latencies latencies;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        Target& target = targets_[slot];
+        if (target.unsampled_latency > 0ns) target.sampled_latency = std::exchange(target.unsampled_latency, 0ns);
+        const Duration silence = target.unanswered_size > 0 ? now - target.append_progress_time : 0ns;
+        if (has_recent_append && has_slot(drives_.get_responding_slots(), slot))
+            latencies[slot] = std::max(target.sampled_latency, silence);
+    }
+    slow_drives_.add_sample(latencies);
 }
 
 SlotMask AppendBatcher::choose_slots(SlotMask candidates, size_t count) const {
@@ -282,6 +304,7 @@ void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& messa
         if (reply->is_log_full) full_slots_ |= get_slot_bit(slot);
         target.append_progress_time = target.progress_time;
         const Duration latency = target.progress_time - request.send_time;
+        target.unsampled_latency = std::max(target.unsampled_latency, latency);
         target.mean_latency += (latency - target.mean_latency) / 16;
         // A refusal says nothing about the device.
         if (!reply->is_log_full) target.min_latency = std::min(latency, target.min_latency + kMinLatencyGrowth);

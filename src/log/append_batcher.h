@@ -7,6 +7,7 @@
 
 #include "format/record.h"
 #include "log/drive_group.h"
+#include "log/slow_drive_detector.h"
 
 namespace vdarray {
 
@@ -26,6 +27,7 @@ public:
     void schedule_batch();
     // True if the worker is too busy to send its batches on time.
     bool is_behind_schedule() const;
+    SlotMask get_slow_slots() const { return slow_drives_.get_slow_slots(); }
 
     // The rest is for RecordQueue::plan_batch.
     Instant get_batch_time() const { return batch_time_; }
@@ -77,7 +79,9 @@ private:
         Instant progress_time;         // Of the last reply, or of the send that ended an idle period.
         Instant append_progress_time;  // The same for appends. Epoch checks are answered without the log device.
         Duration mean_latency{};
-        Duration min_latency = 1s;  // Of recent appends, so that of the log device without queueing.
+        Duration sampled_latency{};    // The highest in the last sample interval that had a reply to an append.
+        Duration unsampled_latency{};  // The highest since the last sample.
+        Duration min_latency = 1s;     // Of recent appends, so that of the log device without queueing.
     };
     struct PlannedRecord {
         const Record* record;
@@ -93,6 +97,7 @@ private:
     std::optional<size_t> find_size_limit() const;
     Duration get_silence(const Target& target) const;
     void rank_slots();
+    void sample_latencies();
     std::array<Buffer, kDriveGroupSize> encode_planned_records();
     void send_requests(size_t slot, Buffer fragments);
     void send_probe(size_t slot);
@@ -123,6 +128,8 @@ private:
     Timer batch_timer_;
     Timer resend_timer_;
     Timer check_timer_;
+    SlowDriveDetector slow_drives_;
+    Timer sample_timer_;
 };
 
 }  // namespace vdarray

@@ -64,8 +64,6 @@ public:
         } else if (auto reply = channel.parse_body<DriveHeartbeat::Reply>(message)) {
             had_late_reply_ |= is_heartbeat_overdue();
             if (!heartbeat_deadlines_.empty()) heartbeat_deadlines_.pop_front();
-            // `drive replace` can miss the first process on a blank device.
-            reply->has_started_blank |= report.has_started_blank && reply->member.log_id == report.member.log_id;
             report = *std::move(reply);
             if (!has_slot(drive_group_.responding_slots_, slot_)) drive_group_.changed_.notify_all();
             drive_group_.responding_slots_ |= get_slot_bit(slot_);

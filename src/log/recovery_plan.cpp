@@ -14,11 +14,13 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     SlotMask restarted = 0;
     SlotMask vacant = 0;
     SlotMask damaged = 0;
+    SlotMask copied = 0;
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const Member& member = plan.root.members[slot];
         if (member.is_vacant()) vacant |= get_slot_bit(slot);
         if (!reports[slot]) continue;
         replied |= get_slot_bit(slot);
+        if (std::ranges::count(reports[slot]->reply.copied_log_ids, member.log_id) > 0) copied |= get_slot_bit(slot);
         if (reports[slot]->member == member) {
             plan.replied_members |= get_slot_bit(slot);
         } else if (reports[slot]->member.log_id == member.log_id) {
@@ -34,11 +36,12 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     const size_t needed_count = is_rule_enabled(Rule::kFenceQuorum) ? kFenceQuorum - (vacant != 0 ? 1 : 0) : 2;
     if (count_slots(plan.replied_members) >= needed_count) return {};
 
-    // A damaged device counts as lost while the failure budget allows it. Beyond that, its promise and root still
-    // count.
+    // A damaged or copied device counts as lost while the failure budget allows it. Beyond that, its promise and root
+    // still count. Those of a copy need the verdict of a RestartCheck.
     if (count_slots(plan.replied_members | restarted | vacant) < kFenceQuorum) {
         plan.damaged_members = damaged;
-        restarted |= damaged;
+        plan.copied_members = copied;
+        restarted |= damaged | copied;
     }
 
     // Two lost logs and two vacant slots leave too few members to commit a root. No record depends on a vacant slot, so
@@ -205,6 +208,21 @@ SlotMask find_next_record_holders(const FenceReports& reports, const Root& root)
     RecoveryPlan plan{root};
     find_record_holders(reports, plan);
     return plan.next_record_holders;
+}
+
+bool has_later_restorable_record(const FenceReports& reports, const Root& root, Sequence sequence) {
+    std::map<Sequence, size_t> fragment_counts;
+    bool is_found = false;
+    for (const auto& report : reports) {
+        if (!report) continue;
+        for (const HeldRecords& held : report->reply.held) {
+            held.records.sequences.visit_values([&](Sequence value) {
+                if (!is_found && value > sequence && root.get_assigned_epoch(value) == held.records.epoch)
+                    is_found = ++fragment_counts[value] == kDataFragmentCount;
+            });
+        }
+    }
+    return is_found;
 }
 
 void truncate_log(RecoveryPlan& plan, Sequence last_sequence) {

@@ -26,6 +26,7 @@ struct RecoveryPlan {
     SlotMask replied_members = 0;
     SlotMask restarted_members = 0;      // Those of `replied_members` for which a restarted drive stands.
     SlotMask damaged_members = 0;        // Those of `restarted_members` whose device has lost fragments.
+    SlotMask copied_members = 0;         // Those of `restarted_members` whose device is a copy.
     SlotMask next_record_holders = 0;    // Of the record that follows `holders`.
     bool may_have_missed_fence = false;  // The members that still run need not include one of a fence quorum.
     bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
@@ -43,6 +44,8 @@ const Root* find_highest_root(const FenceReports& reports);
 Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& root);
 // The slots that hold a fragment of the record after that.
 SlotMask find_next_record_holders(const FenceReports& reports, const Root& root);
+// True if a record that `root` assigns after `sequence` has enough fragments in `reports`.
+bool has_later_restorable_record(const FenceReports& reports, const Root& root, Sequence sequence);
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
 // With `is_forced`, restarted drives stand for members although some slots have not replied, and the log can end

@@ -19,6 +19,7 @@ constexpr Duration kReadmissionTimeout = 1s;
 
 ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& listener)
     : runtime_(options.runtime),
+      batcher_(options.batcher),
       drives_(options.batcher.get_drives()),
       takeover_(options.takeover),
       listener_(listener),

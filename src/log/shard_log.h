@@ -59,6 +59,7 @@ public:
     // When a drive last reported a new or running verification.
     Instant get_last_verification_time() const { return last_verification_time_; }
     SlotMask get_live_members() const { return queue_.get_voters(); }
+    SlotMask get_slow_members() const { return batcher_.get_slow_slots() & get_live_members(); }
 
     bool has_inherited_records() const { return get_root().checkpoint.flushed_sequence < last_recovered_sequence_; }
     // If true, this epoch appends nothing, and ends once the recovered records are flushed. See RecoveredShard.
@@ -118,6 +119,7 @@ private:
     Task<> commit_member(size_t slot, Member member);
 
     Runtime runtime_;
+    const AppendBatcher& batcher_;
     DriveGroup& drives_;
     Takeover& takeover_;
     Listener& listener_;

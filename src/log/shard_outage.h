@@ -18,14 +18,17 @@ enum class OutageCause : uint8_t {
     kDamagedLogs,   // Too few log devices are undamaged to show where the log ends.
     kSilentDriveGroups,  // The drives have restarted, and too few drives of other groups have answered since.
     kUnverifiedLogs,     // The drives have restarted, and the bucket has not answered since.
+    kCopiedLogs,         // Too few log devices are the originals.
+    kLaterWrites,        // A forced takeover must drop intact records that follow a lost one.
 };
 
 struct ShardOutage {
     OutageCause cause = OutageCause::kUnknown;
     uint8_t silent_slots = 0;
     bool can_force_takeover = false;  // A forced takeover would proceed with the drives that answer.
+    bool needs_copied_logs = false;   // Also set for causes other than kCopiedLogs.
 
-    VDARRAY_FIELDS(cause, silent_slots, can_force_takeover)
+    VDARRAY_TAGGED_FIELDS(cause, silent_slots, can_force_takeover, needs_copied_logs)
 };
 
 // Holds whether or not the silent drives turn out to have restarted.

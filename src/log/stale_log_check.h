@@ -15,6 +15,7 @@ struct RestartQuery {
     size_t drive_group = 0;
     ShardId shard = 0;
     std::array<Member, kDriveGroupSize> drives;  // Vacant for a drive that has not answered.
+    SlotMask copied_slots = 0;                   // See RecoveryPlan::copied_members.
 
     bool includes_drives_of(const RestartQuery& other) const;
 };

@@ -120,7 +120,8 @@ private:
             takeover_.outage_ = classify_timeout();
             takeover_.drives_at_last_timeout_ = fenced_drives_;
             takeover_.insufficient_fence_ = find_insufficient_fence();
-            takeover_.has_reported_record_loss_ |= takeover_.outage_.cause == OutageCause::kOutdatedLogs;
+            takeover_.has_reported_record_loss_ |= takeover_.outage_.cause == OutageCause::kOutdatedLogs ||
+                                                   takeover_.outage_.cause == OutageCause::kLaterWrites;
             outcome_.set_value(make_timeout_error());
         });
     }
@@ -128,10 +129,12 @@ private:
     Task<RecoveredShard> recover() {
         const Instant start_time = executor_.get_time();
         RecoveryPlan plan = co_await fence_drives();
+        plan.root.move_legacy_loss_time();
         if (is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) co_await verify_restart(plan);
         co_await verify_last_commit(plan);
         if (plan.first_lost_sequence != 0) co_await accept_record_loss(plan, plan.first_lost_sequence);
         co_await verify_unreadable_record(plan);
+        co_await verify_later_writes(plan);
         is_reading_lost_record_ = false;
         const Instant fence_time = executor_.get_time();
         const bool is_tail_repaired = !is_rule_enabled(Rule::kRepairTail) || co_await repair_tail(plan);
@@ -165,11 +168,13 @@ private:
 
     // Ends the attempt unless the drive group is accepted.
     Task<> verify_restart(RecoveryPlan& plan) {
-        if (!plan.may_have_missed_root && (!plan.root.unconfirmed_restart || is_restart_forced(plan.root))) co_return;
+        if (plan.copied_members == 0 && !plan.may_have_missed_root &&
+            (!plan.root.unconfirmed_restart || is_restart_forced(plan.root)))
+            co_return;
         // The verdict on a data shard also confirms the view, so the mutation must remove both checks.
         if (promise_.shard != kCatalogShard && !is_rule_enabled(Rule::kConfirmViewWithRestartedMembers)) co_return;
         step_timer_.cancel();
-        RestartQuery query{array_id_, drives_.get_index(), promise_.shard};
+        RestartQuery query{array_id_, drives_.get_index(), promise_.shard, {}, plan.copied_members};
         for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (reports_[slot]) query.drives[slot] = fenced_drives_[slot];
         }
@@ -177,7 +182,7 @@ private:
         if (is_rule_enabled(Rule::kStaleLogsServeNoHost)) verdict = co_await takeover_.request_verdict(query);
         plan.root.checkpoint.may_be_outdated |= verdict.may_lack_changes;
         // A verdict can outlast the command, and can also follow one that accepts no loss.
-        has_accepted_loss_ = verdict.may_lack_changes && executor_.get_time() < takeover_.force_deadline_;
+        has_accepted_loss_ = verdict.may_lack_changes && executor_.get_time() < takeover_.force_.deadline;
         if (verdict.is_forced) record_forced_restart(plan.root, executor_.get_unix_time_ms());
         if (!verdict.status.ok()) {
             outcome_.set_value(verdict.status);
@@ -192,7 +197,7 @@ private:
     // The other controller can have accepted old log devices while this process was paused or cut off.
     Task<> verify_last_commit(const RecoveryPlan& plan) {
         const auto [sequence, epoch, accepted_loss_time_ms] = takeover_.last_commit_;
-        if (plan.root.get_accepted_loss_time_ms() > accepted_loss_time_ms) co_return;
+        if (plan.root.accepted_loss_time_ms > accepted_loss_time_ms) co_return;
         const Epoch assigned_epoch = plan.root.get_assigned_epoch(sequence);
         const bool is_replaced = epoch != Epoch{} && assigned_epoch != Epoch{} && assigned_epoch != epoch;
         if (sequence <= plan.holders.get_last_sequence() && !is_replaced) co_return;
@@ -213,9 +218,21 @@ private:
             co_await accept_record_loss(plan, sequence);
         } else {
             co_await report_record_loss(
-                OutageCause::kDamagedLogs,
+                takeover_.has_no_room_for_replacements_ ? OutageCause::kLaterWrites : OutageCause::kDamagedLogs,
                 fmt::format("record {} has fewer than {} intact fragments", sequence, kDataFragmentCount));
         }
+    }
+
+    Task<> verify_later_writes(const RecoveryPlan& plan) {
+        if (!drops_later_writes(plan) || takeover_.force_.may_drop_later_writes) co_return;
+        co_await report_record_loss(OutageCause::kLaterWrites,
+                                    fmt::format("record {} is lost, and the intact records after it cannot be kept",
+                                                plan.holders.get_last_sequence() + 1));
+    }
+
+    bool drops_later_writes(const RecoveryPlan& plan) const {
+        return plan.accepts_damage &&
+               has_later_restorable_record(reports_, plan.root, plan.holders.get_last_sequence());
     }
 
     Task<> accept_record_loss(RecoveryPlan& plan, Sequence lost_sequence) {
@@ -470,9 +487,11 @@ private:
         }
         const bool can_force = plan_recovery(reports_, /*is_forced=*/true).ok();
         if (get_silent_slots() != 0) return {OutageCause::kSilentDrives, get_silent_slots(), can_force};
-        if (!can_force && excluded_slots_ == 0 &&
-            plan_recovery(reports_, /*is_forced=*/true, /*accepts_record_loss=*/true).ok())
-            return {.cause = OutageCause::kOutdatedLogs, .can_force_takeover = true};
+        const Result<RecoveryPlan> lossy_plan =
+            plan_recovery(reports_, /*is_forced=*/true, /*accepts_record_loss=*/excluded_slots_ == 0);
+        if (lossy_plan.ok() && (drops_later_writes(*lossy_plan) || takeover_.has_no_room_for_replacements_))
+            return {.cause = OutageCause::kLaterWrites, .can_force_takeover = true};
+        if (!can_force && lossy_plan.ok()) return {.cause = OutageCause::kOutdatedLogs, .can_force_takeover = true};
         return {can_force ? OutageCause::kDamagedLogs : OutageCause::kLostLogs, 0, can_force};
     }
 
@@ -504,7 +523,7 @@ private:
     bool is_forced() const {
         const bool awaits_drive = (get_silent_slots() & drives_.get_slots_of_array(array_id_)) != 0 &&
                                   takeover_.outage_.cause != OutageCause::kSilentDrives;
-        return executor_.get_time() < takeover_.force_deadline_ && !awaits_drive;
+        return executor_.get_time() < takeover_.force_.deadline && !awaits_drive;
     }
 
     Status make_timeout_error() const {
@@ -596,8 +615,9 @@ Task<> Takeover::check_vacant_slots(DriveGroup& drives) {
     if (insufficient_fence_) insufficient_fence_->is_quorum_lowered = is_quorum_lowered;
 }
 
-void Takeover::force_until(Instant deadline) {
-    if (std::exchange(force_deadline_, deadline) == deadline) return;
+void Takeover::force_attempts(const ForcedTakeover& command) {
+    if (std::exchange(force_, command).deadline == command.deadline) return;
+    has_no_room_for_replacements_ = false;  // A flush of other shards can have freed space.
     is_record_loss_accepted_ = has_reported_record_loss_;
     last_commit_ = {};  // Another worker or controller may drop that record.
 }

@@ -20,6 +20,12 @@ struct RecoveredShard {
     std::tuple<Epoch, uint64_t> inherited_version;  // Of the highest root that the fence found.
 };
 
+// An operator's `force-takeover` command.
+struct ForcedTakeover {
+    Instant deadline;
+    bool may_drop_later_writes = false;  // See OutageCause::kLaterWrites.
+};
+
 // One instance per shard must last for the life of the process, so that no epoch is used twice.
 class Takeover {
 public:
@@ -32,10 +38,10 @@ public:
     Task<Result<RecoveredShard>> try_to_acquire(DriveGroup& drives, ArrayId array_id, std::optional<Epoch> view);
     // After an explicit operator command, restarted drives stand for members although some slots do not answer.
     // The command also accepts a loss of records that an attempt has reported.
-    void force_until(Instant deadline);
+    void force_attempts(const ForcedTakeover& command);
     // Later attempts refuse a log that lacks this record, unless a forced takeover has accepted a loss since `root`.
     void record_commit(Sequence sequence, const Root& root) {
-        last_commit_ = {sequence, root.get_assigned_epoch(sequence), root.get_accepted_loss_time_ms()};
+        last_commit_ = {sequence, root.get_assigned_epoch(sequence), root.accepted_loss_time_ms};
     }
     // The drives list this record but cannot read it. Later attempts fail until they can, or the operator accepts its
     // loss.
@@ -96,11 +102,11 @@ private:
     Epoch highest_view_;
     Epoch highest_peer_epoch_;
     SlotMask damaged_slots_ = 0;  // Drives that could not deliver a tail record count as blank in the next attempt.
-    Instant force_deadline_;
+    ForcedTakeover force_;
     LastCommit last_commit_;
     Sequence unreadable_sequence_ = 0;
     bool has_reported_record_loss_ = false;
-    bool is_record_loss_accepted_ = false;  // Until `force_deadline_`.
+    bool is_record_loss_accepted_ = false;  // Until `force_.deadline`.
     int step_timeout_factor_ = 1;           // Grows with each attempt that times out while it waits for log devices.
     bool has_no_room_for_replacements_ = false;  // The next forced attempt ends the log before the lost record.
     ShardOutage outage_;

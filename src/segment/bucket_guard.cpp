@@ -115,7 +115,7 @@ void BucketGuard::set_expected_token(const SetExpectedToken& expected) {
     if (!is_rule_enabled(Rule::kVerifyBucketBeforeChange) || !is_rule_enabled(Rule::kVerifyWithFreshToken)) return;
     route_check_->set_check(
         {get_token_key(expected.array_id, expected.controller), [serial_number](const Buffer& object) {
-             return decode<BucketToken>(object).value_or(BucketToken()).serial_number >= serial_number;
+             return decode_bucket_token(object).value_or(BucketToken()).serial_number >= serial_number;
          }});
 }
 
@@ -150,7 +150,8 @@ Task<Result<std::optional<BucketToken>>> read_bucket_token(Runtime runtime, Read
         co_await runtime.object_store.get_object(get_token_key(request.array_id, request.controller), std::nullopt);
     if (absl::IsNotFound(object.status())) co_return std::optional<BucketToken>();
     CO_RETURN_IF_ERROR(object.status());
-    const Result<BucketToken> token = decode<BucketToken>(*object);
+    const Result<BucketToken> token = decode_bucket_token(*object);
+    if (absl::IsFailedPrecondition(token.status())) co_return token.status();
     co_return token.ok() ? std::optional(*token) : std::nullopt;
 }
 

@@ -117,9 +117,10 @@ LiveSetReport LiveSetSender::get_report() const {
             continue;
         }
         report.has_missing_copies |= reply->has_missing_copies;
-        report.lost_strip_count += reply->lost_segments.size();
-        report.is_truncated |= reply->lost_segments.size() >= UpdateLiveSet::Reply::kMaxLostSegmentCount;
+        const bool is_truncated = reply->lost_segments.size() >= UpdateLiveSet::Reply::kMaxLostSegmentCount;
+        report.is_truncated |= is_truncated;
         for (const SegmentId& segment : reply->lost_segments) {
+            report.lost_strip_count += is_truncated || segments_.contains(segment);
             if (segments_.contains(segment)) ++lost_counts[segment];
         }
     }

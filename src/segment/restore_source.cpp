@@ -39,7 +39,7 @@ Task<Result<Buffer>> read_object_range(Runtime runtime, Lineage lineage, StripKe
 }
 
 BucketToken decode_token(const Result<Buffer>& object) {
-    return object.ok() ? decode<BucketToken>(*object).value_or(BucketToken()) : BucketToken();
+    return object.ok() ? decode_bucket_token(*object).value_or(BucketToken()) : BucketToken();
 }
 
 }  // namespace
@@ -96,7 +96,7 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
     Duration upload_time{};  // The longest that a token has reported. Each renewal takes that much longer.
     const auto inspect_token = [&upload_time](const Result<Buffer>& object) {
         const BucketToken token = decode_token(object);
-        if (token.is_recorded()) upload_time = std::max<Duration>(upload_time, token.upload_time_ms * 1ms);
+        upload_time = std::max<Duration>(upload_time, token.upload_duration_ms * 1ms);
         return token.serial_number;
     };
     std::vector<Token> tokens;

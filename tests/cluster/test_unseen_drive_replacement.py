@@ -65,7 +65,6 @@ def run_status_proxy(cluster, controller):
             server.shutdown()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/replacement-restarted-unobserved.md")
 def test_replacement_is_recognized_if_it_and_the_controllers_restart_between_two_polls(cluster):
     cluster.kill_nodes(DRIVE_NAME)
     restart_controllers(cluster)

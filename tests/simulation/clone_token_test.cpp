@@ -87,8 +87,7 @@ TEST(CloneTokenTest, DuplicateControllerIsNotReportedAsAClone) {
     for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(find_violation(steps, seed), std::nullopt) << "seed " << seed;
 }
 
-// Expected failure: see journal/duplicate-controller-looked-like-a-clone.md.
-TEST(CloneTokenTest, ExpectedFailureDuplicateControllerOnOtherCatalogDrivesIsNotReportedAsAClone) {
+TEST(CloneTokenTest, DuplicateControllerOnOtherCatalogDrivesIsNotReportedAsAClone) {
     const auto steps = [](Script& script) {
         script.wait_for(5s);
         script.partition(1, {0, 1, 2, 3});
@@ -96,43 +95,46 @@ TEST(CloneTokenTest, ExpectedFailureDuplicateControllerOnOtherCatalogDrivesIsNot
         for (const size_t drive : {4, 5, 6})
             script.context.network.partition_hosts(duplicate.node.get_host(), script.context.config.drives[drive].host);
         script.wait_for(15s);
-        EXPECT_THAT(get_clone_advice(script.scenario), HasSubstr("Stop the clone"))
-            << "the bug is fixed: expect no advice, and remove the known issue";
+        EXPECT_EQ(get_clone_advice(script.scenario), "");
         script.injector.heal(duplicate.fault);
     };
     const RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .drive_group_count = 2});
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }
 
-// Expected failure: see journal/clone-that-starts-at-once.md.
-TEST(CloneTokenTest, ExpectedFailureCloneOfAStoppedArrayIsRefused) {
+TEST(CloneTokenTest, CloneOfAStoppedArrayIsRefused) {
     bool is_clone_accepted = false;
     const auto steps = [&](Script& script) {
         const Config config = make_drill_config(script.context.config);
         SimulatedArray clone(script.context, config);
         script.wait_for(5s);
         script.cut_power();
-        copy_log_devices(script.scenario.array, clone);
-        script.scenario.live_data_monitor.stop_checks();
+        copy_log_devices(script.scenario.array, clone, DiskIds::kNew);
+        script.wait_for(1s);
+        script.context.simulation.get_bucket().on_request = [](std::string_view method, const std::string& key) {
+            EXPECT_TRUE(method != "PUT" && method != "DELETE") << method << " " << key;
+        };
         start_clone(script, clone);
         script.wait_for(50s);
         const auto read_catalog = [](ControllerNode& node) { return node.read_catalog(); };
-        is_clone_accepted =
-            script.context.try_run_task(clone.controllers[0].call(read_catalog), 30s).value().value().ok();
+        is_clone_accepted = script.context.try_run_task(clone.controllers[0].call(read_catalog), 30s)
+                                .value()
+                                .value_or(absl::UnavailableError("timeout"))
+                                .ok();
         clone.crash_all(CrashMode::kKill);
+        script.context.simulation.get_bucket().on_request = nullptr;
     };
-    // The original is then the one that is refused.
-    EXPECT_THAT(find_violation(steps), testing::Optional(testing::StartsWith("progress")));
-    EXPECT_TRUE(is_clone_accepted) << "the bug is fixed: expect false and no violation, and remove the known issue";
+    EXPECT_EQ(find_violation(steps), std::nullopt);
+    EXPECT_FALSE(is_clone_accepted);
 }
 
-// Another endpoint name skips the wait for a change of the catalog, so only the tokens can refuse the clone.
+// With the same disk ids, only the tokens can refuse the clone.
 std::optional<std::string> start_clone_after_delay(Duration upload_delay, Duration start_delay) {
     return find_violation([=](Script& script) {
         Duration& token_upload_delay = script.context.simulation.get_bucket().token_upload_delay;
         script.wait_for(16s);  // The copy then just follows a change of the catalog.
         token_upload_delay = upload_delay;
-        start_a_clone_after(script, [&] { script.wait_for(start_delay); }, /*renames_endpoint=*/true);
+        start_a_clone_after(script, [&] { script.wait_for(start_delay); }, /*renames_endpoint=*/true, DiskIds::kSame);
         token_upload_delay = 0s;
     });
 }
@@ -147,17 +149,21 @@ TEST(CloneTokenTest, CloneIsRefusedAlthoughTokenUploadsAreSlow) {
 }
 
 // The last token before the watch reports a fast upload, and the next one arrives after the watch.
-TEST(CloneTokenTest, ExpectedFailureCloneIsRefusedDuringTheFirstSlowTokenUpload) {
+TEST(CloneTokenTest, CloneIsRefusedDuringTheFirstSlowTokenUpload) {
     const auto steps = [](Script& script) {
         const auto delay_uploads = [&] {
             script.wait_for(4s);
             script.context.simulation.get_bucket().token_upload_delay = 10s;
+            script.injector.heal_after(
+                script.injector.add_tolerated_fault(
+                    "slow token uploads", [&] { script.context.simulation.get_bucket().token_upload_delay = 0s; }),
+                60s);
             script.wait_for(2s);
         };
         script.wait_for(16s);  // The copy then just follows a change of the catalog.
         start_a_clone_after(script, delay_uploads, /*renames_endpoint=*/true);
     };
-    EXPECT_THAT(find_violation(steps), testing::Optional(testing::StartsWith("live copies")));
+    EXPECT_EQ(find_violation(steps), std::nullopt);
 }
 
 }  // namespace

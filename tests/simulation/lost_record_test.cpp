@@ -1,6 +1,7 @@
 // A forced takeover after damage has destroyed every fragment of a record.
 #include <gmock/gmock.h>
 
+#include "admin/forced_takeover.h"
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "bench/nbd_client.h"
@@ -74,13 +75,30 @@ public:
         script.injector.heal_all();
         script.wait_for(5s);
     }
-    void force_takeover() {
+    void send_forced_takeover(ForceTakeover command) {
         script.scenario.expect_within("advice", 20s, [this] {
             const ArrayStatus status = script.scenario.get_status(1).value();
             return assess_health(*status.config, status).can_force_takeover ? "" : "no forced takeover is advised";
         });
-        script.scenario.array.controllers[1].post([](ControllerNode& node) { node.force_takeover(); });
+        script.scenario.array.controllers[1].post([command](ControllerNode& node) { node.force_takeover(command); });
         script.wait_for(5s);
+    }
+    void force_takeover() {
+        send_forced_takeover({});
+        connect();
+    }
+    void expect_refusal_and_drop_later_writes() {
+        send_forced_takeover({});
+        for (const Duration delay : {0s, 20s}) {  // The command expires meanwhile.
+            script.wait_for(delay);
+            const ArrayStatus status = script.scenario.get_status(1).value();
+            EXPECT_FALSE(status.shards.at(0).owner);
+            EXPECT_THAT(assess_health(*status.config, status).problems,
+                        testing::Contains(testing::Field(&Problem::action, testing::HasSubstr("--drop-later-writes"))));
+            EXPECT_EQ(plan_forced_takeover(status, /*may_drop_later_writes=*/false).status(),
+                      make_later_writes_error());
+        }
+        send_forced_takeover({.may_drop_later_writes = true});
         connect();
     }
     // Checks the sectors now, and again after a flush and a power cut. Then restores the zeros that the history
@@ -271,13 +289,13 @@ TEST(LostRecordTest, OneIntactFragmentIdentifiesALostRecordAfterARestart) {
 }
 
 // No drive knows the range of the lost record any more, so only the records before it form a valid state.
-TEST(LostRecordTest, ExpectedFailureWritesBehindALostRecordSurviveTheLossOfAllItsHeaders) {
+TEST(LostRecordTest, WritesBehindARecordWithoutAnyHeaderAreDroppedOnlyOnRequest) {
     expect_success([](LostRecordScript& volume) {
         volume.write_sectors(0, 1, 'a');
         volume.destroy_record(0, kRangeOffset);
         volume.write_sectors(1, 1, 'b');
         volume.restart_all_nodes();
-        volume.force_takeover();
+        volume.expect_refusal_and_drop_later_writes();
         EXPECT_EQ(volume.read_sectors(2), "00");
     });
 }
@@ -310,7 +328,7 @@ TEST(LostRecordTest, WritesBetweenManyRunsOfLostRecordsAreKept) {
 }
 
 // The root has too few ranges for these runs, and the logs have no room for copies of the records between them.
-TEST(LostRecordTest, ExpectedFailureWritesBehindLostRecordsSurviveFullLogs) {
+TEST(LostRecordTest, WritesBehindLostRecordsInFullLogsAreDroppedOnlyOnRequest) {
     expect_success([](LostRecordScript& volume) {
         volume.script.set_bucket_reachable(false);
         for (int count = 0; count < 1900; ++count) {
@@ -319,7 +337,7 @@ TEST(LostRecordTest, ExpectedFailureWritesBehindLostRecordsSurviveFullLogs) {
         }
         volume.destroy_record(0);
         volume.script.injector.heal(volume.fail_over_without_replay());
-        volume.force_takeover();
+        volume.expect_refusal_and_drop_later_writes();
         EXPECT_EQ(volume.read_sectors(2), "00");
     });
 }

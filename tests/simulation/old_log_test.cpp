@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "admin/forced_takeover.h"
 #include "admin/health.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_schedules.h"
@@ -28,6 +29,7 @@ public:
     void exchange_device(size_t drive) {
         script.injector.crash_drive(drive, CrashMode::kKill);
         std::swap(script.scenario.array.drives[drive].device.contents, spare_devices_.at(drive));
+        if (disk_ids == DiskIds::kNew) script.scenario.array.drives[drive].device.disk_id ^= 2;
     }
 
     // Exchanges the saved devices with those in use.
@@ -52,9 +54,11 @@ public:
     void write_to_shard(ShardId shard) { script.write(connect_to_shard(0, shard)); }
 
     void force_takeover() {
-        ASSERT_TRUE(get_health().can_force_takeover);
+        const Result<ForceTakeover> command =
+            plan_forced_takeover(script.scenario.get_status(0).value(), /*may_drop_later_writes=*/false);
+        ASSERT_EQ(command.status(), Status());
         for (SimulatedController& controller : script.scenario.array.controllers) {
-            controller.post([](ControllerNode& node) { node.force_takeover(); });
+            controller.post([command](ControllerNode& node) { node.force_takeover(*command); });
         }
     }
 
@@ -98,6 +102,7 @@ public:
     }
 
     Script& script;
+    DiskIds disk_ids = DiskIds::kSame;  // Of the saved devices.
 
 private:
     std::map<size_t, SimulatedDevice::Contents> spare_devices_;
@@ -165,8 +170,28 @@ TEST(OldLogTest, AnotherDriveGroupRevealsUnflushedWrites) {
     expect_no_violation(steps, /*flush_age=*/1h);
 }
 
-// An expected failure: neither a node nor the bucket has evidence of the acknowledged write.
-TEST(OldLogTest, RevertOfEveryNodeWithoutALaterFlushIsNotDetected) {
+// Neither a node nor the bucket has evidence of the acknowledged write.
+TEST(OldLogTest, RecentCopiesAreRefusedWithoutAnyOtherEvidence) {
+    for (const size_t copy_count : {3, 4, 5, 7}) {
+        SCOPED_TRACE(fmt::format("copy_count={}", copy_count));
+        const auto steps = [&](OldLogScript& logs) {
+            logs.disk_ids = DiskIds::kNew;
+            logs.save_devices(0, copy_count);
+            logs.script.write_only_to(logs.connect_to_shard(0, 0), {0, 1, 2, 3, 4});
+            logs.script.cut_power();
+            logs.restart_on_spare_devices({});
+            logs.expect_no_service();
+            logs.restart_all_nodes();
+            logs.expect_no_service();
+            EXPECT_THAT(logs.get_health().problems.at(0).action, testing::HasSubstr("force-takeover"));
+            logs.expect_service_on_current_devices();
+        };
+        expect_no_violation(steps, /*flush_age=*/1h);
+    }
+}
+
+// A limit of the fault model: the inputs equal those of a restart on current devices.
+TEST(OldLogTest, RevertOfEveryNodeIsNotDetectedIfTheDiskIdsStay) {
     const auto steps = [](Script& script) {
         OldLogScript logs(script);
         logs.save_devices(0);
@@ -179,6 +204,49 @@ TEST(OldLogTest, RevertOfEveryNodeWithoutALaterFlushIsNotDetected) {
     };
     EXPECT_THAT(run_seed(1, make_run_options({.steps = steps})).violation,
                 testing::Optional(testing::HasSubstr("lost write")));
+}
+
+TEST(OldLogTest, TwoCopiesCountAsFailedDrivesAndRejoin) {
+    const auto steps = [](OldLogScript& logs) {
+        logs.disk_ids = DiskIds::kNew;
+        logs.save_devices(0, 2);
+        logs.script.write_only_to(logs.connect_to_shard(0, 0), {0, 1, 2, 3, 4});
+        logs.script.cut_power();
+        logs.restart_on_spare_devices({});
+        logs.script.scenario.expect_recovery();
+        logs.script.cut_power();
+        for (const size_t drive : {2, 3}) ++logs.script.scenario.array.drives[drive].device.disk_id;
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
+}
+
+TEST(OldLogTest, CopiedDriveGroupWaitsWhileTheGroupWithEvidenceLacksADrive) {
+    expect_no_violation([](OldLogScript& logs) {
+        logs.disk_ids = DiskIds::kNew;
+        logs.save_devices(0, 2 * kDriveGroupSize);
+        logs.write_to_shard(kFirstShard);
+        logs.script.wait_for(kSettleTime);
+        logs.restart_on_spare_devices({0, 1});
+        logs.script.injector.crash_drive(kDriveGroupSize, CrashMode::kKill);
+        logs.script.wait_for(kSettleTime);
+        EXPECT_FALSE(logs.is_served(0));
+        logs.script.injector.heal_all();
+        logs.expect_service_on_current_devices();
+    });
+}
+
+TEST(OldLogTest, OneCommandAcceptsTheCopiesOfEveryDriveGroupDurably) {
+    expect_no_violation([](OldLogScript& logs) {
+        logs.disk_ids = DiskIds::kNew;
+        logs.write_to_shard(kSecondShard);
+        logs.script.cut_power();
+        logs.save_devices(0, 2 * kDriveGroupSize);
+        logs.restart_on_spare_devices({});
+        logs.expect_no_service();
+        logs.force_takeover();
+        logs.script.scenario.expect_recovery();
+        logs.restart_all_nodes();
+    });
 }
 
 TEST(OldLogTest, RefusalLastsUntilAtMostTwoOldDevicesRemain) {
@@ -264,15 +332,15 @@ Script::FaultId revert_all_nodes_but_a_paused_controller(OldLogScript& logs) {
     return pause;
 }
 
-TEST(OldLogTest, ExpectedFailureOldDevicesAreNotServedWhileTheOnlyEvidenceIsPaused) {
-    const auto steps = [](Script& script) {
-        OldLogScript logs(script);
+TEST(OldLogTest, OldDevicesAreNotServedWhileTheOnlyEvidenceIsPaused) {
+    const auto steps = [](OldLogScript& logs) {
+        logs.disk_ids = DiskIds::kNew;
         revert_all_nodes_but_a_paused_controller(logs);
-        script.read(logs.connect_to_shard(0, 1));
-        script.scenario.check_histories();
+        logs.script.read(logs.connect_to_shard(0, 1));
+        logs.script.scenario.check_histories();
+        logs.expect_service_on_current_devices();
     };
-    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .drive_group_count = 2})).violation,
-                testing::Optional(testing::HasSubstr("linearizab")));
+    expect_no_violation(steps, /*flush_age=*/1h);
 }
 
 TEST(OldLogTest, ResumedControllerRefusesALogThatLacksItsRecordUntilItIsForced) {
@@ -415,8 +483,8 @@ TEST(OldLogTest, CloneIsRefusedHoweverSoonItStarts) {
     }
 }
 
-// An expected failure: to its clone, a paused array looks stopped.
-TEST(OldLogTest, CloneOfAPausedArrayIsNotRefused) {
+// To its clone, a paused array looks stopped.
+TEST(OldLogTest, CloneOfAPausedArrayIsRefused) {
     const auto steps = [](Script& script) {
         start_a_clone_after(script, [&] {
             for (ControllerIndex index = 0; index < kControllerCount; ++index) {
@@ -424,8 +492,7 @@ TEST(OldLogTest, CloneOfAPausedArrayIsNotRefused) {
             }
         });
     };
-    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation,
-                testing::Optional(testing::StartsWith("live copies")));
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 
 TEST(OldLogTest, ResumedArrayAndItsCloneDeleteNoStripOfEachOther) {
@@ -444,18 +511,16 @@ TEST(OldLogTest, CloneDeletesNoStripOfTheResumedArrayAfterATakeover) {
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 
-// Like unchanged addresses or a clock that is ahead, another endpoint name skips the wait for a change of the catalog.
 TEST(OldLogTest, CloneOfARunningArrayIsRefusedByItsTokens) {
     const auto steps = [](Script& script) {
-        start_a_clone_after(script, [&] { script.wait_for(6s); }, /*renames_endpoint=*/true);
+        start_a_clone_after(script, [&] { script.wait_for(6s); }, /*renames_endpoint=*/true, DiskIds::kSame);
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 
-TEST(OldLogTest, ExpectedFailureCloneThatStartsBeforeTheNextTokensIsRefused) {
+TEST(OldLogTest, CloneThatStartsBeforeTheNextTokensIsRefused) {
     const auto steps = [](Script& script) { start_a_clone_after(script, [] {}, /*renames_endpoint=*/true); };
-    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation,
-                testing::Optional(testing::StartsWith("live copies")));
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 
 TEST(OldLogTest, ForcedTakeoverAcceptsDevicesThatLackNoFlushedData) {

@@ -53,9 +53,10 @@ bool is_source_needed(Scenario& scenario) {
 
 }  // namespace
 
-void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone) {
+void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone, DiskIds disk_ids) {
     for (size_t index = 0; index < clone.drives.size(); ++index) {
         clone.drives[index].device.contents = original.drives[index].device.contents;
+        clone.drives[index].device.disk_id = original.drives[index].device.disk_id + (disk_ids == DiskIds::kNew);
     }
 }
 
@@ -128,12 +129,12 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
     expect_restore(scenario, /*is_flushed=*/true);
 }
 
-void start_a_clone_after(Script& script, const std::function<void()>& steps, bool renames_endpoint) {
+void start_a_clone_after(Script& script, const std::function<void()>& steps, bool renames_endpoint, DiskIds disk_ids) {
     Config config = make_drill_config(script.context.config);
     if (renames_endpoint) config.object_store.endpoint += "-alias";
     SimulatedArray clone(script.context, config);
     write_and_collect(script);
-    copy_log_devices(script.scenario.array, clone);
+    copy_log_devices(script.scenario.array, clone, disk_ids);
     steps();
     start_clone(script, clone);
     script.wait_for(70s);  // The original lists its root copies every 30 s, and is degraded if one is the clone's.

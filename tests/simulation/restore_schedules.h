@@ -5,7 +5,10 @@
 
 namespace vdarray {
 
-void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone);
+// A platform can give the copy of a disk the serial number of its original.
+enum class DiskIds : uint8_t { kNew, kSame };
+
+void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone, DiskIds disk_ids = DiskIds::kSame);
 // Starts its nodes, whose controllers cannot reach the original's nodes.
 void start_clone(Script& script, SimulatedArray& clone);
 
@@ -16,7 +19,8 @@ void remove_an_object_that_only_a_hold_keeps(Script& script);
 void overwrite_the_source_of_a_drill_without_a_hold(Script& script);
 void run_and_discard_a_clone_of_the_drives(Script& script);
 // Copies the log devices, runs `steps`, and starts a clone on the copies. It must change no root copy.
-void start_a_clone_after(Script& script, const std::function<void()>& steps, bool renames_endpoint = false);
+void start_a_clone_after(Script& script, const std::function<void()>& steps, bool renames_endpoint = false,
+                         DiskIds disk_ids = DiskIds::kNew);
 // The clone is accepted, and stays idle. Neither array must delete a strip of the other.
 void resume_a_paused_array_beside_its_clone(Script& script, bool has_clone_takeover);
 void start_a_clone_of_an_idle_array(Script& script);

@@ -1,5 +1,6 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "admin/health.h"
 #include "simulation/script.h"
 
 namespace vdarray {
@@ -77,6 +78,50 @@ TEST_P(SlowDriveTest, SlightlySlowThenFrozenDriveHasABoundedBacklogAndDelaysNoWr
 }
 
 INSTANTIATE_TEST_SUITE_P(QueueDepths, SlowDriveTest, testing::Values(3, 12));
+
+// Writes for 20 s, and calls `inject_fault` with the index of each second. Returns the problems of all those seconds.
+std::string collect_problems_during_writes(const std::function<void(Script&, int)>& inject_fault) {
+    std::string descriptions;
+    const auto steps = [&](Script& script) {
+        script.scenario.expect_recovery();
+        RecordedConnection* connection = script.connect(0);
+        for (int second = 0; second < 20; ++second) {
+            inject_fault(script, second);
+            for (int count = 0; count < 4; ++count) {
+                script.submit_write(connection);
+                script.wait_for(250ms);
+            }
+            const ArrayStatus status = script.scenario.get_status(1).value();
+            for (const Problem& problem : assess_health(*status.config, status).problems) {
+                if (problem.health != Health::kHealthy) descriptions += problem.description + "\n";
+            }
+        }
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
+    return descriptions;
+}
+
+TEST(SlowDriveTest, StatusReportsADriveThatIsMostlyPaused) {
+    const auto pause_drive = [](Script& script, int /*second*/) {
+        script.injector.heal_after(script.injector.pause_drive(kSlowDrive, ClockMode::kRunning), 900ms);
+    };
+    EXPECT_THAT(collect_problems_during_writes(pause_drive), testing::HasSubstr("3 is slow, so writes avoid it"));
+}
+
+TEST(SlowDriveTest, StatusReportsASlowLogDeviceAlthoughHeartbeatsArePrompt) {
+    const auto slow_down_device = [](Script& script, int /*second*/) {
+        script.scenario.array.drives[kSlowDrive].device.latency = {.minimum = 50ms, .maximum = 50ms};
+    };
+    EXPECT_THAT(collect_problems_during_writes(slow_down_device), testing::HasSubstr("3 is slow, so writes avoid it"));
+}
+
+TEST(SlowDriveTest, StatusIgnoresOneShortPause) {
+    const auto pause_drive_once = [](Script& script, int second) {
+        if (second == 5)
+            script.injector.heal_after(script.injector.pause_drive(kSlowDrive, ClockMode::kRunning), 800ms);
+    };
+    EXPECT_THAT(collect_problems_during_writes(pause_drive_once), testing::Not(testing::HasSubstr("is slow")));
+}
 
 }  // namespace
 }  // namespace vdarray

@@ -47,7 +47,9 @@ public:
     Handle(SimulatedDevice& device, SimulatedExecutor& executor) : device_(device), executor_(executor) {}
 
     uint64_t get_size() const override { return device_.size_; }
-    DiskProperties get_properties() const override { return {device_.contents.empty(), device_.lock_id}; }
+    DiskProperties get_properties() const override {
+        return {device_.contents.empty(), device_.lock_id, device_.disk_id};
+    }
     Future<Status> write_and_sync(uint64_t offset, Buffer data) override {
         check_range(offset, data.size());
         const uint64_t write_id = device_.write_count_++;

@@ -44,6 +44,7 @@ public:
     Status write_error;            // If not OK, writes are torn and return it.
     Status read_error;
     uint64_t lock_id = 0;  // See DiskProperties.
+    uint64_t disk_id = 1;  // Likewise. Change it to make `contents` a copy.
 
 private:
     class Handle;

@@ -235,8 +235,15 @@ paths:
       operationId: forceTakeover
       parameters: [{$ref: "#/components/parameters/BaseStatusId"}]
       summary: Proceed with 5 restarted drives per group, or without the bucket. Loses acknowledged writes if one has an old log device.
-      description: Refused unless the status has can_force_takeover. Also drops a record that the status reports as lost, and the later ones of its shard.
-      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      description: Refused unless the status has can_force_takeover. Also accepts the copied log devices and lost records that the status reports.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                drop_later_writes: {type: boolean, description: Give up the intact writes after a lost record if they cannot be kept.}
       responses: *empty_responses
   /v1/array/expand:
     post:
@@ -431,6 +438,9 @@ components:
         is_redundant: {type: boolean, description: Whether nothing but a lack of capacity makes the array unhealthy.}
         view: {type: integer, description: Increases when a controller becomes the leader or declares its peer failed.}
         can_force_takeover: {type: boolean, description: Whether a forced takeover would bring a shard back.}
+        has_copied_logs: {type: boolean, description: Whether it would accept copies of log devices.}
+        has_damaged_logs: {type: boolean, description: Whether it would give up records that damage has destroyed.}
+        must_drop_later_writes: {type: boolean, description: Whether it needs drop_later_writes for some shard.}
         problems:
           type: array
           description: The most severe first.
@@ -529,9 +539,8 @@ components:
         can_stop: {type: boolean, description: Whether its group stays within the failure budget without it.}
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
-        has_started_blank: {type: boolean, description: Whether the controller has seen it start on a blank log device under this log id.}
+        device_id: {type: string, description: Changes when the drive formats a log device. All zeros if a release before 0.6 did.}
         uptime_seconds: {type: number, description: How long its process had run at its last heartbeat.}
-        first_view: {type: integer, description: The first `view` in which its process answered a controller. 0 if none.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}
         disk_used_bytes: {type: integer}

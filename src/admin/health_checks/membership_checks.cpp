@@ -8,6 +8,13 @@
 namespace vdarray {
 namespace {
 
+bool is_avoided_by_writes(const HealthAssessment& assessment, size_t index) {
+    return std::ranges::any_of(
+        assessment.list_drive_group_shards(index / kDriveGroupSize), [index](const ShardStatus* shard) {
+            return std::bitset<kDriveGroupSize>(shard->slow_member_mask).test(index % kDriveGroupSize);
+        });
+}
+
 void check_drive(HealthAssessment& assessment, size_t index, size_t member_count, bool is_joining) {
     const DriveStatus& drive = assessment.status.drives[index];
     const DriveHealth& health = assessment.report.drives[index];
@@ -33,6 +40,11 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
                                member_count >= kWriteQuorum
                                    ? kAdmissionAction
                                    : "Start the other drives of its drive group: too few members run to admit it.");
+    } else if (is_avoided_by_writes(assessment, index)) {
+        assessment.add_problem(Health::kDegraded, fmt::format("{} is slow, so writes avoid it", name),
+                               fmt::format("Check its VM, its links and its log device. If it stays slow, run "
+                                           "`vdarray drive replace {}`.",
+                                           name));
     }
 }
 

@@ -48,6 +48,7 @@ bool can_force_takeover(const HealthAssessment& assessment, const ShardStatus& s
         return other->problem.empty() || other->outage.can_force_takeover;
     };
     const bool awaits_verdict =
+        shard.outage.cause == OutageCause::kCopiedLogs || shard.outage.cause == OutageCause::kLaterWrites ||
         shard.outage.cause == OutageCause::kOutdatedLogs || shard.outage.cause == OutageCause::kSilentDriveGroups ||
         shard.outage.cause == OutageCause::kDamagedLogs || shard.outage.cause == OutageCause::kUnverifiedLogs;
     return !shard.problem.empty() && (awaits_verdict || !list_awaited_drives(assessment, shard).empty()) &&
@@ -87,6 +88,19 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
         case OutageCause::kOutdatedLogs:
             return "Start the drives on their current log devices. If those are destroyed, the writes that only they "
                    "held are lost: run `vdarray controller force-takeover --accept-data-loss`.";
+        case OutageCause::kCopiedLogs:
+            return fmt::format(
+                "Start these drives on their original log devices, or stop this copy of the array.{}",
+                can_force_takeover(assessment, shard)
+                    ? " If the originals will never run again, accept the loss of any write since the copies "
+                      "were made: run `vdarray controller force-takeover --accept-data-loss`."
+                    : "");
+        case OutageCause::kLaterWrites:
+            if (!can_force_takeover(assessment, shard))
+                return "First follow the advice for the other shards of this drive group.";
+            return "Start the drives on their current log devices, if they have others. To give up the lost record and "
+                   "every later write of its shard, run "
+                   "`vdarray controller force-takeover --accept-data-loss --drop-later-writes`.";
         case OutageCause::kDamagedLogs:
             if (!can_force_takeover(assessment, shard))
                 return "First follow the advice for the other shards of this drive group.";
@@ -122,7 +136,11 @@ void check_shards(HealthAssessment& assessment) {
         std::string reason = get_outage_reason(assessment, shard);
         if (reason.empty()) return;
         shards_by_advice[{std::move(reason), get_outage_action(assessment, shard)}].push_back(std::move(name));
-        assessment.report.can_force_takeover |= can_force_takeover(assessment, shard);
+        if (!can_force_takeover(assessment, shard)) return;
+        HealthReport& report = assessment.report;
+        report.can_force_takeover = true;
+        report.needs_copied_logs |= shard.outage.needs_copied_logs;
+        report.forceable_causes.insert(shard.outage.cause);
     };
     const ShardStatus& catalog_shard = assessment.status.catalog_shard;
     check_shard(catalog_shard, "catalog");

@@ -135,6 +135,11 @@ Task<Status> ArrayFormatter::retire_catalog(Epoch epoch) {
 Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<ShardId, Root> roots) {
     const bool is_restore = epoch != kCreationEpoch;
     if (is_restore && newest_root_.array_id != 0) CO_RETURN_IF_ERROR(co_await retire_catalog(epoch));
+    catalog.topology.device_ids.clear();
+    for (const auto& drive_group : drive_groups_) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+            catalog.topology.device_ids.push_back(drive_group->get_report(slot).device_id);
+    }
     roots[kCatalogShard].checkpoint.restore_point_ms = catalog.creation_time_ms;
     roots[kCatalogShard].checkpoint.state = encode_catalog(catalog);
     roots[kCatalogShard].history.start_timeline(runtime_.random.generate_id(), epoch,

@@ -93,7 +93,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
         reject_own_view(survey);
         co_return false;
     }
-    if (!clone_detector_.is_only_array()) co_return false;
+    if (!clone_detector_.is_only_array() || clone_detector_.has_copied_catalog()) co_return false;
     // The drives start their audits when they read a new history. Until they report that, the array must not be
     // healthy.
     const bool is_verified = is_current && !needs_new_history_;
@@ -142,14 +142,13 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
     co_return survey;
 }
 
-// A duplicate of this controller records its tokens on this array's drives, and a clone on its own. One unrecorded
-// token can be from a replaced process of this controller that has resumed from a pause.
+// One token can seem foreign because a drive that had recorded it has been replaced.
 Task<> BucketVerifier::detect_foreign_token(ArrayId array_id, View token) {
     if (!token || !attempted_token_ || !is_rule_enabled(Rule::kReportForeignRootCopy)) co_return;
     bool is_foreign = false;
     if (token->serial_number > highest_serial_number_) {
         highest_serial_number_ = token->serial_number;
-        is_foreign = token->serial_number > (co_await clone_detector_.read_recorded_serial_numbers(array_id))[index_];
+        is_foreign = co_await clone_detector_.is_foreign_token(array_id, index_, *token);
     }
     const Instant now = runtime_.executor.get_time();
     has_detected_clone_ = (has_detected_clone_ || is_foreign) && now < foreign_token_expiry_time_;
@@ -321,17 +320,16 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     // The time keeps it above that of any earlier copy, also after the bucket has lost its tokens.
     token.serial_number = std::max(token.serial_number + 1, runtime_.executor.get_unix_time_ms());
     token.nonce = static_cast<uint32_t>(runtime_.random.generate_id());
-    const bool is_recorded = co_await clone_detector_.record_token(array_id, index_, token.serial_number);
-    token.upload_time_ms =
-        is_recorded ? std::min<uint64_t>(upload_time_ / 1ms, BucketToken::kMaxUploadTimeMs) : UINT32_MAX;
+    token.is_recorded = co_await clone_detector_.record_token(array_id, index_, token.serial_number);
+    token.upload_duration_ms = std::min<uint64_t>(upload_time_ / 1ms, BucketToken::kMaxUploadDurationMs);
     attempted_token_ = token;
     highest_serial_number_ = std::max(highest_serial_number_, token.serial_number);
     Connections connections = get_connections();
     const std::string key = get_token_key(array_id, index_);
     bool is_written = false;
     const Instant start_time = runtime_.executor.get_time();
-    Task<> upload =
-        forward_result(put_object(key, Buffer::copy_from(encode(token))), [&](bool is_ok) { is_written = is_ok; });
+    Task<> upload = forward_result(put_object(key, Buffer::copy_from(encode_bucket_token(token))),
+                                   [&](bool is_ok) { is_written = is_ok; });
     if (previous) upload = await_either(std::move(upload), wait_for_token_loss(array_id));
     co_await std::move(upload);
     if (!is_written) co_return;

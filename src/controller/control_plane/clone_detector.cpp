@@ -1,7 +1,6 @@
 #include "controller/control_plane/clone_detector.h"
 
 #include "common/mutation.h"
-#include "format/log_progress.h"
 #include "segment/bucket_guard.h"
 
 namespace vdarray {
@@ -42,14 +41,13 @@ Task<> CloneDetector::run_detection() {
 }
 
 Task<bool> CloneDetector::record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number) {
-    const LogProgressEntry entry{kCatalogDriveGroup,
-                                 static_cast<uint8_t>(LogProgressEntry::kFirstTokenSource + controller),
-                                 {.shard = kMaxShardCount, .revision = serial_number}};
-    const ExchangeLogProgress request{.array_id = array_id, .entries = {entry}, .must_be_durable = true};
+    ExchangeLogProgress request{.array_id = array_id, .must_be_durable = true};
+    request.token_serial_numbers[controller] = serial_number;
     const Promise<> quorum;
     // A drive of another array, or a blank one, stores nothing.
-    const auto count_reply = [quorum, entry, stored_count = std::make_shared<size_t>(0)](const auto& response) {
-        if (response.ok() && std::ranges::count(response->body.entries, entry) > 0 && ++*stored_count == kWriteQuorum)
+    const auto count_reply = [=, stored_count = std::make_shared<size_t>(0)](const auto& response) {
+        if (response.ok() && response->body.token_serial_numbers[controller] >= serial_number &&
+            ++*stored_count == kWriteQuorum)
             quorum.set_value();
     };
     token_records_.cancel_all();
@@ -58,15 +56,27 @@ Task<bool> CloneDetector::record_token(ArrayId array_id, ControllerIndex control
     co_return (co_await await_with_timeout(quorum.get_future(), kDriveReplyTimeout)).has_value();
 }
 
-Task<std::array<uint64_t, kControllerCount>> CloneDetector::read_recorded_serial_numbers(ArrayId array_id) {
-    std::array<uint64_t, kControllerCount> serial_numbers{};
+// A duplicate of a controller records its tokens on this array's drives, and any two write quorums share a drive.
+Task<bool> CloneDetector::is_foreign_token(ArrayId array_id, ControllerIndex controller, BucketToken token) {
+    if (!token.is_recorded) co_return false;
+    const RecordedTokens recorded = co_await read_recorded_tokens(array_id);
+    co_return recorded.drive_count >= kWriteQuorum&& token.serial_number > recorded.serial_numbers[controller];
+}
+
+bool CloneDetector::has_copied_catalog() const {
+    size_t copy_count = 0;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+        copy_count += drives_.get_catalog_drive_group().get_report(slot).has_copied_catalog;
+    return copy_count > kDriveGroupSize - kFenceQuorum;
+}
+
+Task<CloneDetector::RecordedTokens> CloneDetector::read_recorded_tokens(ArrayId array_id) {
+    RecordedTokens recorded;
     const auto add_reply = [&](const auto& response) {
         if (!response.ok()) return;
-        for (const auto& [drive_group, source, progress] : response->body.entries) {
-            const size_t controller = source - LogProgressEntry::kFirstTokenSource;
-            if (source >= LogProgressEntry::kFirstTokenSource && controller < kControllerCount)
-                serial_numbers[controller] = std::max(serial_numbers[controller], progress.revision);
-        }
+        ++recorded.drive_count;
+        std::ranges::transform(recorded.serial_numbers, response->body.token_serial_numbers,
+                               recorded.serial_numbers.begin(), std::ranges::max);
     };
     std::vector<Task<>> calls;
     calls.reserve(kDriveGroupSize);
@@ -74,16 +84,16 @@ Task<std::array<uint64_t, kControllerCount>> CloneDetector::read_recorded_serial
         calls.push_back(
             forward_result(drives_.get_catalog_drive_group().call(slot, ExchangeLogProgress{array_id}), add_reply));
     co_await await_with_timeout(await_all(std::move(calls)), kDriveReplyTimeout);
-    co_return serial_numbers;
+    co_return recorded;
 }
 
 Task<Result<bool>> CloneDetector::has_bucket_later_token(ArrayId array_id) {
-    const auto recorded_numbers = co_await read_recorded_serial_numbers(array_id);
+    const TokenSerialNumbers recorded_numbers = (co_await read_recorded_tokens(array_id)).serial_numbers;
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
         const auto token = co_await read_bucket_token(runtime_, {array_id, controller});
         CO_RETURN_IF_ERROR(token.status());
         const BucketToken value = token->value_or(BucketToken());
-        if (value.serial_number > recorded_numbers[controller] + (value.is_recorded() ? 0 : kMaxSerialNumberLead))
+        if (value.serial_number > recorded_numbers[controller] + (value.is_recorded ? 0 : kMaxSerialNumberLead))
             co_return true;
     }
     co_return false;

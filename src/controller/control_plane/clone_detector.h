@@ -5,6 +5,8 @@
 #pragma once
 
 #include "controller/control_plane/drive_watcher.h"
+#include "format/bucket_token.h"
+#include "format/log_progress.h"
 #include "segment/restore_source.h"
 
 namespace vdarray {
@@ -19,10 +21,19 @@ public:
     bool is_only_array() const { return other_activity_ == ArrayActivity::kStopped; }
     // Returns false unless a write quorum of the catalog's drives has stored `serial_number` within a short timeout.
     Task<bool> record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number);
-    // By controller, the highest on the drives that answer within a short timeout.
-    Task<std::array<uint64_t, kControllerCount>> read_recorded_serial_numbers(ArrayId array_id);
+    // True only if the catalog's drives prove that the writer of `token` has recorded it on other drives.
+    Task<bool> is_foreign_token(ArrayId array_id, ControllerIndex controller, BucketToken token);
+    // True while the catalog depends on copies of log devices that the operator has not accepted.
+    bool has_copied_catalog() const;
 
 private:
+    struct RecordedTokens {
+        TokenSerialNumbers serial_numbers{};
+        size_t drive_count = 0;
+    };
+
+    // From the drives that answer within a short timeout.
+    Task<RecordedTokens> read_recorded_tokens(ArrayId array_id);
     Task<> run_detection();
     Task<Result<bool>> has_bucket_later_token(ArrayId array_id);
     Task<> wait_for_unchanged_tokens();

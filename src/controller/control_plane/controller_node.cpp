@@ -55,7 +55,7 @@ public:
     }
     Status set_draining(bool is_draining) override { return coordinator_->set_draining(is_draining); }
     Task<uint64_t> start_verification(bool is_quick) override { return coordinator_->start_verification(is_quick); }
-    void force_takeover(ForceMode mode) override { coordinator_->force_takeover(mode); }
+    void force_takeover(const ForceTakeover& command) override { coordinator_->force_takeover(command); }
 
 private:
     struct Background {

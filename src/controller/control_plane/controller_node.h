@@ -43,8 +43,8 @@ public:
     virtual Task<uint64_t> start_verification(bool is_quick) = 0;
     // Lets the takeovers that are waiting for all 7 slots proceed with 5 restarted members. If one of those has an old
     // log device, acknowledged writes can be lost.
-    virtual void force_takeover(ForceMode mode) = 0;
-    void force_takeover() { force_takeover(ForceMode::kAcceptDataLoss); }
+    virtual void force_takeover(const ForceTakeover& command) = 0;
+    void force_takeover() { force_takeover(ForceTakeover{}); }
 };
 
 std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options);

@@ -604,19 +604,21 @@ Status Coordinator::set_draining(bool is_draining) {
     return {};
 }
 
-void Coordinator::force_takeover(ForceMode mode) {
-    peer_.send(ForceTakeover{mode});
-    force_local_takeovers(mode);
+void Coordinator::force_takeover(const ForceTakeover& command) {
+    peer_.send(command);
+    force_local_takeovers(command);
 }
 
-void Coordinator::force_local_takeovers(ForceMode mode) {
+void Coordinator::force_local_takeovers(const ForceTakeover& command) {
     // It lasts a while, because the shards of a cold array are assigned only after the catalog is acquired.
     const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
-    if (mode != ForceMode::kAcceptDataLoss) return restarts_.skip_bucket_until(deadline);
+    if (command.mode != ForceMode::kAcceptDataLoss) return restarts_.skip_bucket_until(deadline);
     catalog_.start_timeline();
-    catalog_takeover_.force_until(deadline);
+    const ForcedTakeover force{deadline, command.may_drop_later_writes};
+    catalog_takeover_.force_attempts(force);
     restarts_.force_until(deadline);
-    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
+    if (command.accepts_copied_logs) restarts_.accept_copies_until(deadline);
+    workers_.post_to_all([force](Worker& worker) { worker.get_shards().force_takeovers(force); });
 }
 
 }  // namespace vdarray

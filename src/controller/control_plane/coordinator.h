@@ -43,7 +43,7 @@ public:
         return registry_.expand_array(std::move(drives));
     }
     Status set_draining(bool is_draining);
-    void force_takeover(ForceMode mode);
+    void force_takeover(const ForceTakeover& command);
     Task<uint64_t> start_verification(bool is_quick);
 
 private:
@@ -82,7 +82,7 @@ private:
     void enter_standby();
     Task<> open_ports();
     Task<> announce_catalog_versions();
-    void force_local_takeovers(ForceMode mode);
+    void force_local_takeovers(const ForceTakeover& command);
 
     Task<> run_fill_measurement();
     Task<> run_balancing();

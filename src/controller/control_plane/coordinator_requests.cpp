@@ -59,10 +59,10 @@ void Coordinator::on_drive_message(Channel& channel, const Message& message) {
 void Coordinator::receive_force_takeover(Channel& channel, const Message& message) {
     const std::optional<ForceTakeover> command = channel.parse_body<ForceTakeover>(message);
     if (!command) return;
-    if (command->mode != ForceMode::kReportEarlierLoss) return force_local_takeovers(command->mode);
+    if (command->mode != ForceMode::kReportEarlierLoss) return force_local_takeovers(*command);
     // Any new deadline makes each takeover forget its last commit. This one forces nothing further.
     const Instant deadline = std::max(runtime_.executor.get_time(), restarts_.get_force_deadline() + 1ns);
-    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
+    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers({deadline}); });
 }
 
 void Coordinator::receive_peer_state(Channel& channel, const Message& message) {

@@ -34,7 +34,7 @@ Task<Status> read_expected_token(Runtime runtime, ReadBucketToken request, Bucke
     CO_RETURN_IF_ERROR((co_await runtime.object_store.list_objects(key, "")).status());
     const Result<Buffer> object = co_await runtime.object_store.get_object(key, std::nullopt);
     CO_RETURN_IF_ERROR(object.status());
-    const Result<BucketToken> decoded = decode<BucketToken>(*object);
+    const Result<BucketToken> decoded = decode_bucket_token(*object);
     if (decoded.ok()) token = *decoded;
     co_return decoded.status();
 }
@@ -95,6 +95,7 @@ DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, Drive
       watch_start_time_(runtime.executor.get_time()),
       tasks_(runtime.executor) {
     tasks_.spawn(run_address_updates());
+    tasks_.spawn(run_device_id_updates());
 }
 
 void DriveRegistry::apply_catalog(const Catalog& catalog) {
@@ -134,6 +135,33 @@ Task<> DriveRegistry::run_address_updates() {
             return Status();
         };
         (co_await catalog_.update(store_addresses)).IgnoreError();
+    }
+}
+
+std::vector<uint64_t> DriveRegistry::list_device_ids(const Topology& topology) const {
+    std::vector<uint64_t> device_ids = topology.device_ids;
+    for (size_t drive = 0; drive < topology.drives.size(); ++drive) {
+        if (drives_.find_process(drive) == nullptr) continue;
+        const uint64_t id =
+            drives_.get_drive_group(drive / kDriveGroupSize).get_report(drive % kDriveGroupSize).device_id;
+        if (id == topology.get_device_id(drive)) continue;
+        device_ids.resize(topology.drives.size());
+        device_ids[drive] = id;
+    }
+    return device_ids;
+}
+
+Task<> DriveRegistry::run_device_id_updates() {
+    const CatalogUpdate store_device_ids = [this](Catalog& catalog) {
+        catalog.topology.device_ids = list_device_ids(catalog.topology);
+        return Status();
+    };
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        const CatalogSnapshot catalog = catalog_.get_snapshot();
+        if (catalog && catalog_.get_log() != nullptr &&
+            list_device_ids(catalog->topology) != catalog->topology.device_ids)
+            (co_await catalog_.update(store_device_ids)).IgnoreError();
     }
 }
 

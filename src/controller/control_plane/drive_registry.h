@@ -1,5 +1,5 @@
-// Keeps this controller's list of drives equal to the catalog's, and changes the catalog's: when a drive announces a
-// new address, and when the array is expanded.
+// Keeps this controller's list of drives equal to the catalog's, and changes the catalog's: when a drive has a new
+// address or log device, and when the array is expanded.
 #pragma once
 
 #include "controller/control_plane/catalog_service.h"
@@ -27,6 +27,8 @@ private:
     bool is_drive_renamed(std::span<const DriveNodeConfig> known_drives, size_t index, const std::string& name) const;
     Status check_listed_drives(const Topology& topology, const std::vector<DriveNodeConfig>& drives) const;
     Task<> run_address_updates();
+    std::vector<uint64_t> list_device_ids(const Topology& topology) const;
+    Task<> run_device_id_updates();
     Task<Status> probe_new_drives(Config config, size_t first_drive_group);
 
     Runtime runtime_;

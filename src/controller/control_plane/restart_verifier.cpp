@@ -18,8 +18,6 @@ constexpr Duration kCloneListingInterval = 5s;
 // CloneDetector needs less, unless its requests fail.
 constexpr Duration kTokenWatchTimeout = 7s;
 constexpr size_t kMaxLostLogCount = kDriveGroupSize - kFenceQuorum;
-// Within this time after a catalog root, a running array has copied a later one to the bucket.
-constexpr std::chrono::milliseconds kCloneDetectionPeriod = 35s;
 
 std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_group) {
     std::vector<ShardId> shards;
@@ -84,6 +82,16 @@ void RestartVerifier::skip_bucket_until(Instant deadline) {
     input_changed_.notify_all();
 }
 
+void RestartVerifier::accept_copies_until(Instant deadline) {
+    copy_acceptance_deadline_ = deadline;
+    // The originals can have advanced since a comparison ended.
+    std::erase_if(checks_, [](const auto& entry) {
+        const Check& check = entry.second;
+        return check.has_refused_copies && !check.is_loss_accepted && check.verdict.status.ok();
+    });
+    verdict_changed_.notify_all();
+}
+
 bool RestartVerifier::is_forced(const Check& check) const {
     return check.verdict.is_forced || options_.runtime.executor.get_time() < force_deadline_;
 }
@@ -122,6 +130,12 @@ Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
         Check& check = checks_.at(query.drive_group);
         RestartVerdict verdict = check.verdict;
         if (!refusal_.empty()) verdict = {absl::DataLossError(refusal_), {OutageCause::kStaleLogs}};
+        check.are_copies_accepted |= executor.get_time() < copy_acceptance_deadline_;
+        verdict.may_lack_changes |= query.copied_slots != 0;
+        if (query.copied_slots != 0 && !check.are_copies_accepted) {
+            check.has_refused_copies = true;
+            refuse_copies(query, verdict);
+        }
         verdict.highest_epoch = check.highest_epochs[query.shard];
         if (verdict.status.ok() || executor.get_time() >= deadline) co_return verdict;
         co_await verdict_changed_.wait_for(deadline - executor.get_time());
@@ -163,40 +177,27 @@ Task<> RestartVerifier::list_copies(Check& check) {
 
 Task<> RestartVerifier::run_comparisons(Check& check) {
     Backoff backoff(options_.runtime.random, options_.config.array.heartbeat_interval, kMaxRetryDelay);
-    bool has_waited_for_original = false;
     while (refusal_.empty()) {
         Future<> input_change = input_changed_.wait();
         const Findings findings = co_await compare_group(check);
         check.verdict = make_verdict(check, findings);
-        if (check.verdict.status.ok() && !is_forced(check) && findings.clone_detection_delay > 0s &&
-            !std::exchange(has_waited_for_original, true)) {
-            check.verdict = {make_error(
-                StatusCode::kUnavailable,
-                "the drives have new addresses and may be clones; waiting {} s for a sign of the original array",
-                findings.clone_detection_delay / 1s + 1)};
-            co_await sleep_for(findings.clone_detection_delay);
-            check.newest_copies.clear();
-            restart_listing(check);
-            continue;
-        }
         verdict_changed_.notify_all();
         if (check.verdict.status.ok() && !check.verdict.is_forced) break;
         co_await await_with_timeout(std::move(input_change), backoff.get_next_delay());
     }
 }
 
-// A clone that has just been made is still current. On the original's network, its drives need other addresses.
-Duration RestartVerifier::compute_clone_detection_delay(const Topology& topology, const Root& catalog_root) const {
-    size_t moved_count = 0;
-    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
-        const NodeIdentity* process = options_.drives.find_process(drive);
-        moved_count += process != nullptr && process->address != format_node_address(topology.drives[drive]);
-    }
-    // The mutation needs a clone that is accepted.
-    if (moved_count < kWriteQuorum || !is_rule_enabled(Rule::kReportForeignRootCopy)) return 0s;
-    const uint64_t now_ms = options_.runtime.executor.get_unix_time_ms();
-    const std::chrono::milliseconds age(now_ms - std::min(now_ms, catalog_root.catalog_change_time_ms));
-    return kCloneDetectionPeriod - std::min(age, kCloneDetectionPeriod);
+// No evidence shows that a copy is current, or that its original has stopped for good.
+void RestartVerifier::refuse_copies(const RestartQuery& query, RestartVerdict& verdict) const {
+    const DriveGroup& drives = options_.drives.get_drive_group(query.drive_group);
+    std::string message = fmt::format("the log devices of {} are copies", drives.get_drive_names(query.copied_slots));
+    if (!verdict.status.ok()) message += fmt::format("; {}", get_message(verdict.status));
+    ShardOutage& outage = verdict.outage;
+    outage.needs_copied_logs = true;
+    outage.can_force_takeover |= verdict.status.ok();
+    if (outage.cause != OutageCause::kStaleLogs && outage.cause != OutageCause::kOutdatedLogs)
+        outage.cause = OutageCause::kCopiedLogs;
+    verdict.status = absl::DataLossError(message);
 }
 
 RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings& findings) const {
@@ -274,9 +275,6 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     });
     co_await compare_with_evidence(check, shards, evidence, stored, findings);
     co_await compare_other_groups(check, copies, topology, findings);
-    const Root* catalog_root = shards.contains(kCatalogShard) ? find_highest_root(shards.at(kCatalogShard)) : nullptr;
-    if (catalog_root != nullptr && is_location_known)
-        findings.clone_detection_delay = compute_clone_detection_delay(topology, *catalog_root);
     co_return findings;
 }
 

@@ -35,6 +35,8 @@ public:
     Instant get_force_deadline() const { return force_deadline_; }  // Instant{} before the first force_until.
     // Until `deadline`, a drive group is accepted without the bucket if it satisfies all other evidence.
     void skip_bucket_until(Instant deadline);
+    // Until `deadline`, copies of log devices stand for their originals if they satisfy all other evidence.
+    void accept_copies_until(Instant deadline);
     void record_catalog_progress() { progress_.record_catalog_progress(); }
     Task<Result<GetLogProgress::Reply>> serve(GetLogProgress request);
     // Not empty once the bucket has been found to hold newer data than a drive group. The process must then not serve.
@@ -53,6 +55,8 @@ private:
         Instant start_time;
         RestartVerdict verdict;
         bool is_loss_accepted = false;
+        bool has_refused_copies = false;
+        bool are_copies_accepted = false;
         std::map<ShardId, RootCopyKey> newest_copies;
         bool is_listing_verified = false;   // `newest_copies` is from the array's bucket.
         bool is_listing_exclusive = false;  // No other array was running when it was requested.
@@ -67,7 +71,6 @@ private:
         std::string missing_data;  // Describes a committed root or record that the drives lack.
         bool has_bucket_answered = false;
         bool have_other_groups_answered = false;
-        Duration clone_detection_delay{};
         bool has_peer_refused = false;
         Status catalog_error;
     };
@@ -90,7 +93,7 @@ private:
     Task<> compare_other_groups(Check& check, std::map<ShardId, RootCopyKey> copies, const Topology& topology,
                                 Findings& findings);
     Task<Result<CatalogSnapshot>> read_catalog(const RestartQuery& query) const;
-    Duration compute_clone_detection_delay(const Topology& topology, const Root& catalog_root) const;
+    void refuse_copies(const RestartQuery& query, RestartVerdict& verdict) const;
     RestartVerdict make_verdict(const Check& check, const Findings& findings) const;
     bool is_forced(const Check& check) const;
 
@@ -98,6 +101,7 @@ private:
     LogProgressTracker progress_;
     Instant force_deadline_;
     Instant bucket_skip_deadline_;
+    Instant copy_acceptance_deadline_;
     std::string refusal_;
     ArrayId refused_array_id_ = 0;
     Condition input_changed_;

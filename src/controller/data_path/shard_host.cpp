@@ -53,7 +53,7 @@ void ShardHost::acquire(ShardId id, Epoch view, size_t log_drive_group) {
         shard.drive_group = &drive_group;
     }
     shard.view = view;
-    shard.takeover.force_until(force_deadline_);
+    shard.takeover.force_attempts(force_);
     if (shard.ownership.get_task_count() == 0) shard.ownership.spawn(run_ownership(shard));
 }
 
@@ -134,10 +134,10 @@ void ShardHost::release_all_without_flush() {
     }
 }
 
-void ShardHost::force_takeovers_until(Instant deadline) {
-    force_deadline_ = deadline;
+void ShardHost::force_takeovers(const ForcedTakeover& command) {
+    force_ = command;
     for (const auto& shard : shards_) {
-        if (shard) shard->takeover.force_until(deadline);
+        if (shard) shard->takeover.force_attempts(command);
     }
 }
 

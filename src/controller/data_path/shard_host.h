@@ -45,8 +45,8 @@ public:
     Task<> release(ShardId shard, ReleaseMode mode);
     void release_without_flush(ShardId shard);
     void release_all_without_flush();
-    // See Takeover::force_until.
-    void force_takeovers_until(Instant deadline);
+    // See Takeover::force_attempts.
+    void force_takeovers(const ForcedTakeover& command);
 
     // Null unless the shard is open.
     ShardOwner* find_owner(ShardId shard) const {
@@ -90,7 +90,7 @@ private:
     void close(Shard& shard);
 
     Options options_;
-    Instant force_deadline_;
+    ForcedTakeover force_;
     DriveLinks shared_links_;  // For strip reads on the connections of `drive_groups_`.
     std::unique_ptr<SegmentStorage> storage_;
     WriteCache write_cache_;

@@ -4,7 +4,6 @@ Trigger: the controllers have never seen the old drive. Controller 0 is paused a
 Controller 1 exits, the replacement starts, and controller 0 resumes and sends it the old view.
 Expected: the command exits with 0 once the array is healthy. --control resumes controller 0 before its peer exits.
 """
-# expected-failure: non-strict
 import subprocess
 import time
 
@@ -34,8 +33,7 @@ def detect_fault():
             cluster.resume_nodes(first)
             time.sleep(3)
             cluster.start_node(second)
-            status = cluster.wait_until_healthy()
-            print(f"view={status.get('view')} first_view={status['drives'][DRIVE_INDEX].get('first_view')}")
+            cluster.wait_until_healthy()
             try:
                 return process.wait(20) != 0
             except subprocess.TimeoutExpired:

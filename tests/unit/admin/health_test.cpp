@@ -247,5 +247,15 @@ TEST_F(HealthTest, StaleRestorePointDegradesHealthUntilWritesWait) {
     EXPECT_EQ(get_report().health, Health::kStalled);
 }
 
+TEST_F(HealthTest, StripCountsAsLostOnlyIfItsOwnerStillHasTheSegment) {
+    const auto get_lost_count = [&] {
+        return describe_status(config, 0, status, {})["redundancy"]["lost_strip_count"];
+    };
+    status.drives[3].report.local_disk.lost_strip_count = 2;
+    EXPECT_EQ(get_lost_count(), 0);
+    status.shards[0].redundancy.lost_strip_count = 1;
+    EXPECT_EQ(get_lost_count(), 1);
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -400,6 +400,24 @@ TEST_F(LogRecoveryTest, OverwrittenSuperblocksAreRebuiltOnADeviceWithoutTheCatal
     EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(LogRecoveryTest, FormerLogDeviceWithTheHeaderOfAnotherProgramIsLeftUnchanged) {
+    commit_root(make_root(0, kFirstEpoch, 7));
+    crash_drive();
+    const SimulatedDevice::Contents log_contents = device.contents;
+    const std::map<size_t, std::string> signatures{{512, "LABELONE"}, {4086, "SWAPSPACE2"}, {4096, "\xfc\x4e\x2b\xa9"}};
+    for (const auto& [offset, magic] : signatures) {
+        Buffer block = Buffer::allocate_zeroed(kBlockSize);
+        std::ranges::copy(magic, block.data() + offset % kBlockSize);
+        device.contents = log_contents;
+        device.contents[offset / kBlockSize] = block;
+        const uint64_t write_count = device.get_write_count();
+        EXPECT_FALSE(start_drive()) << "offset=" << offset;
+        EXPECT_EQ(device.get_write_count(), write_count);
+        EXPECT_THAT(get_message(fatal_error), testing::HasSubstr("at offset " + std::to_string(offset)));
+        crash_drive();
+    }
+}
+
 TEST_F(LogRecoveryTest, SuperblockIsRebuiltPromptlyOnASlowDevice) {
     commit_root(make_root(0, kFirstEpoch, 7));
     crash_drive();

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "cli/drive_storage_checks.h"
+#include "io/block_device.h"
 #include "io/file_disk.h"
 #include "support/system_test.h"
 #include "support/test_data.h"
@@ -84,25 +85,46 @@ TEST_P(StorageTest, EphemeralDiskIsRecognizedThroughPartitionsAndMappedDevices) 
         fs::create_directories(devices / name);
     std::ofstream(devices / "nvme1n1/nvme1n1p1/partition") << "1\n";
     fs::create_directory_symlink(devices / "nvme1n1/nvme1n1p1", devices / "dm-0/slaves/nvme1n1p1");
-    const std::map<std::string, bool> expected_by_model{{"Amazon EC2 NVMe Instance Storage", true},
-                                                        {"Amazon Elastic Block Store", false},
-                                                        {"Microsoft NVMe Direct Disk v2", true},
-                                                        {"nvme_card0", true},
-                                                        {"nvme_card-pd", false}};
-    for (const auto& [model, is_ephemeral] : expected_by_model) {
+    using enum DeviceDurability;
+    const std::map<std::string, DeviceDurability> expected_by_model{{"Amazon EC2 NVMe Instance Storage", kEphemeral},
+                                                                    {"Amazon Elastic Block Store", kDurable},
+                                                                    {"Microsoft NVMe Direct Disk v2", kEphemeral},
+                                                                    {"nvme_card0", kEphemeral},
+                                                                    {"nvme_card-pd", kDurable},
+                                                                    {"Example Cloud NVMe Instance Storage", kUnknown},
+                                                                    {"", kUnknown}};
+    for (const auto& [model, durability] : expected_by_model) {
         std::ofstream(devices / "nvme1n1/device/model") << model << "        \n";
         for (const char* name : {"nvme1n1", "nvme1n1/nvme1n1p1", "dm-0"}) {
-            EXPECT_EQ(is_ephemeral_device(devices / name), is_ephemeral) << model << " " << name;
+            EXPECT_EQ(classify_device(devices / name), durability) << model << " " << name;
         }
     }
 }
 
-// An expected failure: only the listed models count as ephemeral.
-TEST_P(StorageTest, EphemeralDiskOfAnUnknownModelIsNotRecognized) {
-    const fs::path device_directory = path;
-    fs::create_directories(device_directory / "device");
-    std::ofstream(device_directory / "device/model") << "Example Cloud NVMe Instance Storage\n";
-    EXPECT_FALSE(is_ephemeral_device(device_directory));
+TEST_P(StorageTest, SerialNumbersDoNotDependOnDeviceNames) {
+    const auto read_partition = [&](const char* name, const char* attribute, const char* serial_number) {
+        const fs::path disk = fs::path(path) / name;
+        for (const char* child : {"device", "p1"}) fs::create_directories(disk / child);
+        std::ofstream(disk / "p1/partition") << "1\n";
+        std::ofstream(disk / attribute) << serial_number << " \n";
+        return read_serial_numbers(disk / "p1");
+    };
+    EXPECT_EQ(read_partition("nvme1n1", "wwid", "vol-1"), "vol-1\n");
+    EXPECT_EQ(read_partition("nvme2n1", "wwid", "vol-1"), "vol-1\n");
+    EXPECT_EQ(read_partition("sda", "device/wwid", "naa.2"), "naa.2\n");
+    EXPECT_EQ(read_partition("vda", "serial", "3"), "3\n");
+}
+
+TEST_P(StorageTest, DiskIdSurvivesARenameAndIsNotCopied) {
+    const fs::path directory = path;
+    fs::create_directories(directory);
+    std::ofstream(directory / "log") << "first";
+    const uint64_t disk_id = compute_disk_id(directory / "log").value();
+    fs::rename(directory / "log", directory / "renamed");
+    std::ofstream(directory / "renamed") << "second";
+    fs::copy(directory / "renamed", directory / "log");
+    EXPECT_EQ(compute_disk_id(directory / "renamed").value(), disk_id);
+    EXPECT_NE(compute_disk_id(directory / "log").value(), disk_id);
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, StorageTest, testing::Values("/dev/shm", "/var/tmp"));

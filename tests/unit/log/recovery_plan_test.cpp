@@ -184,5 +184,14 @@ TEST_F(RecoveryPlanTest, IgnoresRecordsThatTheRootDoesNotAssign) {
     EXPECT_EQ(plan_recovery(reports, false)->holders.get_last_sequence(), 0);
 }
 
+TEST_F(RecoveryPlanTest, DuplicateWithACopiedLogDoesNotStandForItsMember) {
+    add_replies({0, 1, 2, 3, 4, 5, 6});
+    restart_drives({0, 1, 2, 3});
+    reports[0]->reply.copied_log_ids = {std::exchange(reports[0]->member.log_id, 100)};
+    const RecoveryPlan plan = plan_recovery(reports, false).value();
+    EXPECT_EQ(plan.replied_members, 0b1111110);
+    EXPECT_EQ(plan.root.members[0], root.members[0]);
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -13,7 +13,7 @@ class BucketGuardTest : public testing::Test {
 protected:
     BucketGuardTest() {
         bucket.latency = {.minimum = 100ms, .maximum = 100ms};
-        bucket.objects[get_token_key(kArrayId, 0)] = Buffer::copy_from(encode(BucketToken{.serial_number = 5}));
+        bucket.objects[get_token_key(kArrayId, 0)] = Buffer::copy_from(encode_bucket_token({.serial_number = 5}));
         guard.set_verdict(true);
         guard.set_expected_token({kArrayId, 0, 5});
     }

@@ -1,0 +1,11 @@
+// The file beside a log file that shows when an old copy has been written over the log, which keeps its inode.
+#pragma once
+
+#include "io/disk.h"
+
+namespace vdarray {
+
+// Maps "LOG_PATH.head", so that an update needs no system call and survives the process. Creates it with zeros. Blocks.
+Result<std::shared_ptr<LogHead>> map_log_head_file(const std::string& log_path);
+
+}  // namespace vdarray

@@ -1,0 +1,61 @@
+"""Arrays that start on copies of their log files."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import CONTROLLERS, DRIVES, run_command
+from recovery import list_objects
+
+OLD_DATA, NEW_DATA = b"a" * 4096, b"b" * 4096
+
+
+def expect_refusal(cluster):
+    error = cluster.get_cli_error("cluster", "up")
+    assert "are copies" in error and "force-takeover --accept-data-loss" in error
+
+
+def read_modification_times(cluster):
+    return {path: path.stat().st_mtime_ns for path in list_objects(cluster, "")}
+
+
+def test_copied_directory_changes_no_object_until_the_operator_accepts_it(cluster):
+    cluster.create_volumes("ledger")
+    cluster.write_volume("ledger", OLD_DATA)
+    cluster.stop()
+    original_directory = cluster.directory.rename(cluster.scratch_directory / "original")
+    run_command("cp", "-a", original_directory, cluster.directory)
+    modification_times = read_modification_times(cluster)
+
+    expect_refusal(cluster)
+    assert modification_times and read_modification_times(cluster) == modification_times
+
+    cluster.run_cli("controller", "force-takeover", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    cluster.stop()
+    assert cluster.start().read_volume("ledger", len(OLD_DATA)) == OLD_DATA
+
+
+@pytest.mark.parametrize("keeps_inode", [True, False], ids=["overwritten", "replaced"])
+def test_old_log_files_are_refused_until_the_current_ones_return(make_cluster, keeps_inode):
+    cluster = make_cluster().start({"store.flush_age": "1h"})
+    cluster.create_volumes("ledger")
+    cluster.write_volume("ledger", OLD_DATA)
+    log_paths = [Path(cluster.get_node(name)["log_path"]) for name in DRIVES]
+    with cluster.open_volume("ledger") as handle:
+        for path in log_paths:
+            shutil.copyfile(path, path.with_name("old"))
+        handle.pwrite(NEW_DATA, 0)
+        cluster.kill_nodes(*CONTROLLERS, *DRIVES)
+    transfer_file = shutil.copyfile if keeps_inode else shutil.move
+    for path in log_paths:
+        transfer_file(path, path.with_name("current"))
+        transfer_file(path.with_name("old"), path)
+
+    expect_refusal(cluster)
+
+    cluster.stop()
+    for path in log_paths:
+        transfer_file(path.with_name("current"), path)
+    assert cluster.start().read_volume("ledger", len(NEW_DATA)) == NEW_DATA
