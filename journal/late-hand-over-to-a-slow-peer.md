@@ -22,4 +22,4 @@
 | 77681 | [A restart with a round-trip time of 182 ms](restart-with-two-impaired-controllers.md), while the other controller is down. |
 | 84440 | [Handshakes that time out](restart-with-two-impaired-controllers.md#hosts-that-never-finish-a-handshake) with a round-trip time of 192 ms. |
 | 55840 | [Load balancing kept a hold pending](balancing-starved-a-hold.md). Fixed. |
-| 99925 | The logs were full for 9.5 of the 10 s, which excuses the stall. `progress without bucket` samples their fill only at the end, just after a flush. The check is unchanged. |
+| 99925 | The logs were full for 9.5 of the 10 s, which excuses the stall. `progress without bucket` samples their fill only at the end, just after a flush. [Fixed later](progress-check-missed-full-logs.md). |

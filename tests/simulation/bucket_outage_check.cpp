@@ -5,6 +5,9 @@ namespace {
 
 constexpr double kThrottledLogFill = 0.8;
 constexpr Duration kRequestTimeout = 3s;
+// When the logs get room, a host can have just turned to a controller that does not answer.
+constexpr Duration kResumptionTimeout = kRequestTimeout + 1s;
+constexpr Duration kLogSampleInterval = 50ms;
 
 bool has_unavailable_segment(Scenario& scenario, ShardId shard) {
     const std::vector<size_t> failed_drives = scenario.budget.list_failed_drives();
@@ -51,29 +54,51 @@ void expect_progress_without_bucket(Scenario& scenario) {
         ShardId shard;
         BlockOperation operation;
         MultipathHost& host;
+        Duration deadline;
         bool is_answered = false;
+        bool is_excused = false;
     };
+    const Duration deadline = scenario.injector.get_last_change_time() + kProgressTimeout;
     std::deque<Probe> probes;
     TaskScope requests(context.client.executor);
     for (VolumeWorkload* workload : scenario.get_permanent_workloads()) {
         for (const BlockOperation operation : {BlockOperation::kRead, BlockOperation::kWrite}) {
             MultipathHost& host =
                 workload->add_host(context.random.generate_below(kControllerCount), /*has_client_id=*/false);
-            Probe& probe = probes.emplace_back(workload->get_record().volume.shard, operation, host);
-            requests.spawn(
-                forward_result(host.execute({operation, workload->get_active_offset(), kBlockSize}, kRequestTimeout),
-                               [&probe](const BlockResult& /*result*/) { probe.is_answered = true; }));
+            Probe& probe = probes.emplace_back(workload->get_record().volume.shard, operation, host, deadline);
+            requests.spawn(forward_result(
+                host.execute({operation, workload->get_active_offset(), kBlockSize}, kRequestTimeout),
+                [&](const BlockResult& /*result*/) { probe.is_answered = context.get_time() <= probe.deadline; }));
         }
     }
     const Duration start_time = context.get_time();
-    context.wait_until([&] { return requests.get_task_count() == 0; },
-                       scenario.injector.get_last_change_time() + kProgressTimeout - start_time);
+    Duration next_sample_time = start_time;
+    const auto are_all_answered = [&] {
+        if (context.get_time() >= next_sample_time) {
+            next_sample_time = context.get_time() + kLogSampleInterval;
+            for (Probe& probe : probes) {
+                if (probe.operation == BlockOperation::kWrite && has_full_log(scenario, probe.shard))
+                    probe.deadline = std::max(deadline, context.get_time() + kResumptionTimeout);
+            }
+        }
+        return requests.get_task_count() == 0;
+    };
+    context.wait_until(are_all_answered, deadline - start_time);
+    for (Probe& probe : probes) {
+        const bool is_read = probe.operation == BlockOperation::kRead;
+        probe.is_excused =
+            !probe.is_answered && (is_read ? has_unavailable_segment : has_full_log)(scenario, probe.shard);
+    }
+    for (const Probe& probe : probes) {
+        if (probe.is_answered || probe.is_excused || probe.deadline <= context.get_time()) continue;
+        context.wait_until([&] { return probe.is_answered; }, probe.deadline - context.get_time());
+    }
     requests.cancel_all();
     for (const Probe& probe : probes) probe.host.disconnect();
     for (const Probe& probe : probes) {
         const bool is_read = probe.operation == BlockOperation::kRead;
-        if (probe.is_answered || (is_read ? has_unavailable_segment : has_full_log)(scenario, probe.shard)) continue;
-        if (!is_read && is_pool_overfull(scenario)) continue;
+        if (probe.is_answered || probe.is_excused) continue;
+        if (!is_read && (has_full_log(scenario, probe.shard) || is_pool_overfull(scenario))) continue;
         context.abort_run(
             "progress without bucket",
             fmt::format("shard {} has not served a {} since {} ms; {} {}", probe.shard, is_read ? "read" : "write",

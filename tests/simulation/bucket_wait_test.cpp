@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/bucket_access_schedules.h"
+#include "simulation/bucket_outage_check.h"
 
 namespace vdarray {
 namespace {
@@ -64,6 +65,50 @@ TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileATokenUploadHangs) {
         expect_current_restore_point(script);
     };
     expect_no_violation({.steps = steps, .flush_age = 100ms});
+}
+
+TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileTheNewMarkerOrTokenHangs) {
+    for (const char* key_substring : {"/marker", "/tokens/0"}) {
+        SCOPED_TRACE(key_substring);
+        const auto steps = [&](Script& script) {
+            SimulatedBucket& bucket = script.context.simulation.get_bucket();
+            script.crash_controller(1);
+            script.wait_for(5s);
+            bucket.objects.clear();
+            bucket.request_faults.push_back({.operation = kPut, .key_substring = key_substring});
+            expect_current_restore_point(script);
+            EXPECT_TRUE(bucket.request_faults.empty());
+        };
+        expect_no_violation({.steps = steps, .flush_age = 100ms});
+    }
+}
+
+// The logs are full for `outage_duration` of the check's 10 s. Its hosts spend part of the time on controller 1.
+DirectedSchedule make_full_log_schedule(Duration outage_duration, bool are_hosts_partitioned) {
+    const auto steps = [=](Script& script) {
+        script.set_bucket_reachable(false);
+        RecordedConnection* connection = script.connect(0);
+        for (int count = 0; count < 20; ++count) script.start_write(connection);
+        script.wait_for(5s);
+        script.injector.pause_controller(1, ClockMode::kRunning);
+        if (are_hosts_partitioned) script.injector.partition_clients(0, LinkDirection::kBoth);
+        script.context.simulation.get_scheduler().schedule(outage_duration, [&] { script.set_bucket_reachable(true); });
+        expect_progress_without_bucket(script.scenario);
+        script.wait_for(outage_duration);
+    };
+    return {.steps = steps, .log_size = 512 * kKiB};
+}
+
+TEST(BucketOutageCheckTest, LetsHostsReconnectAfterTheLogsWereFull) {
+    for (Duration outage_duration = 5s; outage_duration < 10s; outage_duration += 1s) {
+        SCOPED_TRACE(outage_duration / 1s);
+        expect_no_violation(make_full_log_schedule(outage_duration, /*are_hosts_partitioned=*/false));
+    }
+}
+
+TEST(BucketOutageCheckTest, DetectsAStallThatOutlastsTheFullLogs) {
+    const RunOptions options = make_run_options(make_full_log_schedule(6s, /*are_hosts_partitioned=*/true));
+    EXPECT_THAT(run_seed(1, options).violation, testing::Optional(testing::StartsWith("progress without bucket")));
 }
 
 // Controller 1 asks for the verdict on the restart first, but only controller 0 obtains it.

@@ -315,7 +315,7 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     BucketToken token = previous.value_or(BucketToken());
     if (!previous || is_lost || needs_new_history_) {
         token.history_id = runtime_.random.generate_id();
-        if (!co_await put_object(get_marker_key(array_id), Buffer())) co_return;
+        if (!co_await put_object(get_marker_key(array_id), Buffer(), /*must_repeat=*/true)) co_return;
     }
     // The time keeps it above that of any earlier copy, also after the bucket has lost its tokens.
     token.serial_number = std::max(token.serial_number + 1, runtime_.executor.get_unix_time_ms());
@@ -328,8 +328,10 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     const std::string key = get_token_key(array_id, index_);
     bool is_written = false;
     const Instant start_time = runtime_.executor.get_time();
-    Task<> upload = forward_result(put_object(key, Buffer::copy_from(encode_bucket_token(token))),
-                                   [&](bool is_ok) { is_written = is_ok; });
+    // A late original looks like a rollback, but no upload counts while the token is absent.
+    Task<> upload =
+        forward_result(put_object(key, Buffer::copy_from(encode_bucket_token(token)), /*must_repeat=*/!previous),
+                       [&](bool is_ok) { is_written = is_ok; });
     if (previous) upload = await_either(std::move(upload), wait_for_token_loss(array_id));
     co_await std::move(upload);
     if (!is_written) co_return;
@@ -353,8 +355,11 @@ Task<> BucketVerifier::wait_for_token_loss(ArrayId array_id) {
     }
 }
 
-Task<bool> BucketVerifier::put_object(std::string key, Buffer data) {
-    const Status status = co_await runtime_.object_store.put_object(std::move(key), std::move(data));
+Task<bool> BucketVerifier::put_object(std::string key, Buffer data, bool must_repeat) {
+    // The runtime's store repeats every unanswered PUT until the controller is verified.
+    const bool is_verified = guard_.get_identity() == BucketIdentity::kVerified;
+    ObjectStore& store = must_repeat && is_verified ? repeating_store_ : runtime_.object_store;
+    const Status status = co_await store.put_object(std::move(key), std::move(data));
     guard_.set_token_error(status);
     co_return status.ok();
 }

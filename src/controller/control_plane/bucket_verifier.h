@@ -5,6 +5,7 @@
 // was written after its connection was opened, so no copy of the bucket from before its start can pass.
 #pragma once
 
+#include "bucket/repeating_object_store.h"
 #include "controller/control_plane/catalog_service.h"
 #include "controller/control_plane/clone_detector.h"
 #include "segment/bucket_guard.h"
@@ -51,11 +52,12 @@ private:
     Task<Result<bool>> can_be_array_bucket(ArrayId array_id, bool has_token);
     Task<> write_next_token(ArrayId array_id, View previous);
     Task<> wait_for_token_loss(ArrayId array_id);
-    Task<bool> put_object(std::string key, Buffer data);
+    Task<bool> put_object(std::string key, Buffer data, bool must_repeat);
     Task<> store_location();
     Connections get_connections() const;
 
     Runtime runtime_;
+    RepeatingObjectStore repeating_store_{runtime_};
     const std::string location_;
     const Duration heartbeat_interval_;
     const ControllerIndex index_;
