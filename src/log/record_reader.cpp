@@ -115,6 +115,7 @@ RecordReader::RecordReader(DriveGroup& drives, RecordSource source, Callback<con
       reader_(source.reader),
       root_{.ranges = std::move(source.ranges)},
       holders_(std::move(source.holders)),
+      has_lagging_members_(source.has_lagging_members),
       on_rejection_(std::move(on_rejection)),
       bulk_(bulk) {}
 
@@ -218,7 +219,10 @@ Task<> RecordReader::fetch_from_drive(Fetch& fetch, size_t slot, RecordSet recor
         if (!on_loss_ || entry.is_complete || (drives_.get_responding_slots() & ~entry.answered_slots) != 0) return;
         const bool has_damaged_holder =
             (holders_.get_slots(sequence) & entry.answered_slots & ~entry.received_slots) != 0;
-        if (entry.answered_slots == kAllSlots || (has_damaged_holder && !needs_all_drives_)) on_loss_(sequence);
+        // Nothing else reports this as an outage, so the peer would not be tried even if it reaches the holders.
+        const bool is_quorum_insufficient = has_lagging_members_ && count_slots(entry.answered_slots) >= kFenceQuorum;
+        if (entry.answered_slots == kAllSlots || ((has_damaged_holder || is_quorum_insufficient) && !needs_all_drives_))
+            on_loss_(sequence);
     });
 }
 

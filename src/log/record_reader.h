@@ -21,6 +21,7 @@ struct RecordSource {
     ShardEpoch reader;               // The epoch under which the records are requested.
     std::vector<EpochRange> ranges;  // Assigns the records to epochs.
     RecordHolders holders;
+    bool has_lagging_members = false;  // See Root::lagging_members.
 };
 
 // Makes a RecordReader yield to the reads that clients wait for.
@@ -54,7 +55,8 @@ public:
     // The drives that reported a record and then answered a request without it.
     SlotMask get_damaged_slots() const { return damaged_slots_; }
     // `handler` receives the sequence of a record for which all 7 drives have answered with too few fragments.
-    // Without `needs_all_drives`, the responding ones suffice if a holder among them lacks its fragment.
+    // Without `needs_all_drives`, the responding ones suffice if a holder among them lacks its fragment, or if they
+    // are a fence quorum of a shard with lagging members.
     void set_loss_handler(Callback<Sequence> handler, bool needs_all_drives = true) {
         on_loss_ = std::move(handler);
         needs_all_drives_ = needs_all_drives;
@@ -73,6 +75,7 @@ private:
     ShardEpoch reader_;
     Root root_;
     RecordHolders holders_;
+    const bool has_lagging_members_;
     Callback<const ShardPromise&> on_rejection_;
     Callback<Sequence> on_loss_;
     bool needs_all_drives_ = true;

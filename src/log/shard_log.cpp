@@ -91,6 +91,7 @@ Task<Value> ShardLog::unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read) {
 
 Task<std::vector<Record>> ShardLog::load_records(RecordRun run, TaskScope& tasks, BulkLogReader& bulk_reader) {
     RecordSource source = reader_.get_source(run.first_sequence, run.last_sequence);
+    source.has_lagging_members = get_root().get_lagging_slots() != 0;
     return unwrap_outcome<std::vector<Record>>(
         run_task_on(tasks, std::bind_front(&BulkLogReader::read_records, &bulk_reader, drives_.get_index(),
                                            std::move(source), std::move(run))));

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/health.h"
+#include "format/object_keys.h"
 #include "simulation/script.h"
 
 namespace vdarray {
@@ -24,6 +25,52 @@ TEST(PartialPartitionTest, ShardsLeaveTheControllerThatReachesTooFewMembers) {
         make_run_options({.steps = steps, .shard_count = 2, .log_size = 512 * kKiB, .has_hosts = true});
     for (uint64_t seed = 1; seed <= 3; ++seed)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
+// Two old log devices leave a committed record on drives 2 to 4 only, behind a backlog that exceeds the write buffer.
+// Each controller then reaches 5 drives, but those of the owner hold one fragment of the record.
+TEST(PartialPartitionTest, OwnerThatReachesTooFewFragmentsOfARecordYields) {
+    for (const bool has_peer_link : {false, true}) {
+        const auto steps = [&](Script& script) {
+            script.wait_for(8s);
+            auto& denials = script.context.simulation.get_bucket().faults.denials;
+            denials.push_back(
+                {.operation = ObjectOperation::kPut, .prefix = get_strips_prefix(script.scenario.array_id) + "0"});
+            RecordedConnection* connection = script.connect(0);
+            for (int count = 0; count < 30; ++count) script.write(connection, 1);
+            for (const size_t drive : {0, 1}) script.injector.save_log_device(drive);
+            script.write_only_to(connection, {0, 1, 2, 3, 4});
+            script.write(connection, 1);  // Shows that the previous record committed, so it is not repaired.
+            script.cut_power({{0, LogDamage::kOld}, {1, LogDamage::kOld}});
+            script.injector.heal_all();
+            const auto find_lagging_members = [&](ControllerIndex controller) -> std::optional<uint8_t> {
+                const std::optional<ArrayStatus> status = script.scenario.get_status(controller);
+                if (!status || status->shards.empty() || status->shards[0].owner != controller) return std::nullopt;
+                if (!status->shards[0].problem.empty()) return std::nullopt;
+                return status->shards[0].lagging_member_mask;
+            };
+            script.scenario.expect_within("schedule", 10s, [&] {
+                return find_lagging_members(0).value_or(0) != 0 ? "" : "controller 0 lists no lagging member";
+            });
+            script.partition(0, {2, 3});
+            script.partition(1, {0, 1});
+            if (!has_peer_link) script.partition_controllers();
+            denials.clear();
+            script.scenario.expect_within("progress", kProgressTimeout, [&] {
+                return find_lagging_members(1) == 0 ? "" : "controller 1 has not flushed the record";
+            });
+        };
+        RunOptions options = make_run_options({.steps = steps, .flush_age = 100ms});
+        options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+            configure(tunables);
+            tunables.config.controller.write_buffer_size = 256 * kKiB;
+            tunables.config.drive.data_capacity = 64 * kMiB;
+        };
+        for (uint64_t seed = 1; seed <= 3; ++seed) {
+            EXPECT_EQ(run_seed(seed, options).violation, std::nullopt)
+                << "seed=" << seed << " has_peer_link=" << has_peer_link;
+        }
+    }
 }
 
 TEST(PartialPartitionTest, LeaderThatReachesTooFewMembersYieldsWithoutThePeerLink) {
