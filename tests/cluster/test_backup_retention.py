@@ -121,7 +121,7 @@ def test_a_hold_waits_for_an_object_that_vanishes_after_its_download(backup):
     assert verify_hold(array, "second")["is_whole"]
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/holds-unknown-to-the-owner.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/holds-unknown-to-the-owner.md")
 def test_a_released_hold_that_a_rollback_brings_back_keeps_no_space(backup):
     array, bucket_proxy, backup_directory = backup
     upload_held_roots(bucket_proxy, backup_directory)

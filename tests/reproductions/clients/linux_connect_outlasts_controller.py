@@ -6,7 +6,7 @@ arrives. The proxy then closes the connection.
 Expected: `nvme connect` ends within 10 s. With --control the controller is killed before the initialization response.
 Needs root.
 """
-# expected-failure: non-strict
+# expected-failure: strict
 import socket
 
 from clients_support import IS_CONTROL, harness, run_guest_and_cluster, run_main

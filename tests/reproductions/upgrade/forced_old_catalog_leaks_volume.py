@@ -5,7 +5,7 @@ Trigger: as in forced_old_catalog_reuses_volume_id.py.
 Expected: the space of volume `payroll` is freed.
 --control creates `payroll` before the copies are made, and deletes it.
 """
-# expected-failure: non-strict
+# expected-failure: strict
 import os
 import shutil
 import time
