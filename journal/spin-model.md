@@ -74,6 +74,21 @@ No violation in any of these. Each of the 15 removed rules gives one.
 | Copied | 3 | 1 | 0 | 2 | 2 | 2,193,357 |
 | Copied | 2 | 1 | 4 | 2 | 0 | 61,492,870 |
 
-Three larger searches were stopped unfinished, with no violation so far, and are not in `check.py`: Copied with 2 updates
-and 3 restarts (49 million states), and, on the first model, Production with 1 update and 1 restart, and Copied with 3
-epochs, 2 updates and 1 restart.
+Three larger searches were stopped unfinished, with no violation so far: Copied with 2 updates and 3 restarts (49 million
+states), and, on the first model, Production with 1 update and 1 restart, and Copied with 3 epochs, 2 updates and 1 restart.
+
+## Symmetry reduction
+
+No search with 7 drives had covered a root update. Most states differ only in which slots hold what, so `symmetry.pml`
+sorts the slots after every step. Only the filling of several vacant slots depends on their order, so the reduction
+applies when the bounds allow at most one vacancy. Times are for one core of a busy machine. No search found a violation.
+
+| Geometry | Epochs | Root updates | Restarts | States before | States now | Time |
+|---|---|---|---|---|---|---|
+| Production | 2 | 0 | 2 | 35,668,103 | 329,671 | 8 s |
+| Production | 2 | 1 | 1 | Unfinished | 2,364,588 | 24 s |
+| Production | 2 | 3 | 1 | Not tried | 22,296,187 | 184 s |
+| Production | 2 | 1 | 2 | Not tried | 71,958,309 | 613 s |
+
+A wrong reduction could hide violations. With it, every removed rule of `check.py` still gives one, and so do the four
+rules about root updates in the Production geometry.

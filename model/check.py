@@ -67,7 +67,10 @@ QUICK_SEARCHES = [
 ]
 
 FULL_SEARCHES = [
-    Search(PRODUCTION, restarts=2),
+    Search(PRODUCTION, updates=1, restarts=2),
+    Search(PRODUCTION, updates=3, restarts=1),
+    Search(PRODUCTION, updates=3, restarts=1, removed_rule="FlushBeforeReplacingMember"),
+    Search(PRODUCTION, updates=1, restarts=1, removed_rule="ReadmitOnlyCompleteLogs"),
     Search(PRODUCTION, restarts=2, vacancies=2),
     Search(PRODUCTION, restarts=2, vacancies=3),
     Search(CODED, epochs=3, restarts=2),
