@@ -20,6 +20,7 @@
 #include "admin/status_metrics.h"
 #include "admin/status_report.h"
 #include "common/config_file.h"
+#include "io/system_random.h"
 
 namespace vdarray {
 namespace {
@@ -213,9 +214,8 @@ public:
     Result<Json> add_hold(const ApiRequest& request) {
         RETURN_IF_ERROR(check_field_names(request.body, {"name"}));
         const std::string name = request.body.at("name");
-        // The time is read with the catalog, so that every deletion that the hold lacks precedes it.
-        const auto update = [name](Catalog& catalog) {
-            return vdarray::add_hold(catalog, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
+        const auto update = [name, id = SystemRandom().generate_id()](Catalog& catalog) {
+            return vdarray::add_hold(catalog, id, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
         };
         return describe_all_holds(update_catalog(request, "added hold " + name, update, make_resource_scope({name})));
     }

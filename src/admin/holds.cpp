@@ -1,13 +1,14 @@
 #include "admin/holds.h"
 
+#include <set>
+
 #include "common/names.h"
 #include "common/unix_time.h"
 
 namespace vdarray {
 namespace {
 
-// A release cannot end during an outage of the bucket, so a pending hold in the last free slot is erased at once. The
-// next release to end deletes its root copies too.
+// A release cannot end during an outage of the bucket, so a pending hold in the last free slot is erased at once.
 bool start_release(Catalog& catalog, const std::string& name) {
     const bool is_full = catalog.holds.size() == kMaxHoldCount;
     bool is_found = std::erase_if(catalog.holds, [&](const auto& entry) {
@@ -23,9 +24,9 @@ bool start_release(Catalog& catalog, const std::string& name) {
 
 }  // namespace
 
-Status add_hold(Catalog& catalog, const std::string& name, uint64_t creation_time_ms) {
+Status add_hold(Catalog& catalog, HoldId id, const std::string& name, uint64_t creation_time_ms) {
     RETURN_IF_ERROR(validate_name(name, "hold name"));
-    for (const auto& [id, hold] : catalog.holds) {
+    for (const auto& [other_id, hold] : catalog.holds) {
         if (hold.name == name && is_hold_taken(hold.state)) {
             return make_error(StatusCode::kAlreadyExists, "hold {} exists since {}; release it or use another name",
                               name, format_unix_time(hold.creation_time_ms));
@@ -42,7 +43,7 @@ Status add_hold(Catalog& catalog, const std::string& name, uint64_t creation_tim
         return make_error(StatusCode::kResourceExhausted, "the array has {} holds, which is the limit; release one",
                           kMaxHoldCount);
     }
-    catalog.holds[catalog.next_hold_id++] = {name, creation_time_ms};
+    catalog.holds[id] = {.name = name, .creation_time_ms = creation_time_ms, .catalog_version = catalog.version + 1};
     return {};
 }
 
@@ -52,8 +53,11 @@ Status release_hold(Catalog& catalog, const std::string& name) {
 }
 
 Json describe_holds(const Catalog& catalog) {
+    std::set<std::pair<uint64_t, HoldId>> creation_order;
+    for (const auto& [id, hold] : catalog.holds) creation_order.emplace(hold.catalog_version, id);
     Json holds = Json::array();
-    for (const auto& [id, hold] : catalog.holds) {
+    for (const auto& [catalog_version, id] : creation_order) {
+        const Hold& hold = catalog.holds.at(id);
         holds.push_back(
             {{"name", hold.name},
              {"qualified_name", hold.get_qualified_name()},

@@ -94,7 +94,7 @@ struct Config {
 
     struct Store {
         uint64_t strip_size = 8 * kMiB;
-        Duration flush_age = 30s;
+        Duration flush_age = 5s;
         uint64_t collection_step_size = 8 * kGiB;
     } store;
 

@@ -91,7 +91,7 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_size("store.collection_step_size", config.store.collection_step_size, 4 * kKiB, kTiB,
                   "Data that garbage collection moves between two checkpoints of its progress. At least a segment."),
         bind_duration("store.flush_age", config.store.flush_age, 10ms, 24h,
-                      "Age at which a write is flushed although its segment is not full."),
+                      "Age by which a write is flushed, although its segment is not full, and gets a restore point."),
 
         bind_text("object_store.endpoint", config.object_store.endpoint, "URL of the S3 service. Required."),
         bind_text("object_store.bucket", config.object_store.bucket, "Name of an existing bucket. Required."),

@@ -61,6 +61,14 @@ enum class Rule {
     kYieldWhenSlow,
     kSlowOnlyRelativeToPeer,
     kTestSpeedBeforeFailback,
+    // Restore points.
+    kWithholdResultsBehindMarker,
+    kAbandonMarkerAfterEarlyRelease,
+    kFlushExactlyToMarker,
+    kRetainRestorePointSegments,
+    kRetainListedRestorePoints,
+    kSuccessorRetainsReportedCheckpoint,
+    kKeepRestorePointUntilRepair,
     // Holds and restore.
     kKeepHeldSegments,
     kSuccessorKeepsHolds,

@@ -25,14 +25,12 @@ struct ShardLoad {
 };
 
 struct ShardHoldStatus {
-    std::vector<HoldId> taken_ids;      // A committed root records these holds.
-    std::vector<HoldId> damaged_ids;    // The bucket has lost a root or a strip of these holds.
-    std::vector<HoldId> partial_ids;    // See HeldRoot.
-    std::vector<HoldId> unlisted_ids;   // See UnlistedHolds.
+    std::vector<HoldId> taken_ids;      // This owner has verified these holds, and recorded them in its root.
+    std::vector<HoldId> damaged_ids;    // The bucket has lost the manifest, a root or a strip of these holds.
+    std::vector<HoldId> unlisted_ids;   // The bucket has these holds, and the catalog lacks them.
     std::vector<HoldId> unaudited_ids;  // This owner has not checked these holds since every shard took them.
-    std::vector<HoldId> waiting_ids;    // Those of `unaudited_ids` whose audit waits for the root of another shard.
 
-    VDARRAY_TAGGED_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids, unaudited_ids, waiting_ids)
+    VDARRAY_TAGGED_FIELDS(taken_ids, damaged_ids, unlisted_ids, unaudited_ids)
 };
 
 // What the requests of an open shard wait for.
@@ -73,7 +71,8 @@ struct ShardStatus {
     ShardHoldStatus holds;
     VolumeId lost_map_volume_limit = 0;  // See Lineage.
     ShardWait wait;
-    ArrayId origin_id = 0;  // See Lineage. Only the catalog shard reports it.
+    ArrayId origin_id = 0;                                // See Lineage. Only the catalog shard reports it.
+    std::vector<RestorePointKey> foreign_restore_points;  // Likewise. A fork of the array has uploaded them.
 
     bool is_stalled(Duration timeout) const { return !problem.empty() || wait.duration > timeout; }
     // True if the shard's load is known and a takeover would be quick.
@@ -82,7 +81,7 @@ struct ShardStatus {
     VDARRAY_TAGGED_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes,
                           replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
-                          holds, lost_map_volume_limit, origin_id, slow_member_mask)
+                          holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;

@@ -11,7 +11,7 @@
 namespace vdarray {
 namespace {
 
-// The key of Volume::client_generations that stores the hold id limit. It is not a valid client id.
+// The key of Volume::client_generations under which format version 3 stored Volume::legacy_hold_id_limit.
 constexpr const char* kHoldIdLimitKey = "";
 
 constexpr std::string_view kReadOnlyErrorPrefix = "the catalog is read-only: ";
@@ -81,6 +81,13 @@ Status validate_catalog(const Catalog& catalog) {
     return is_topology_well_formed(catalog.topology, catalog.shard_count) ? Status() : make_range_error("topology");
 }
 
+void convert_hold_id_limits(Catalog& catalog) {
+    for (auto& [id, volume] : catalog.volumes) {
+        if (const auto entry = volume.client_generations.extract(kHoldIdLimitKey))
+            volume.legacy_hold_id_limit = entry.mapped();
+    }
+}
+
 }  // namespace
 
 uint64_t hash_host_name(std::string_view name) {
@@ -120,6 +127,7 @@ Result<Catalog> decode_catalog(ByteSpan bytes) {
                                   : decode<Catalog>(bytes.subspan(CatalogHeader::kEncodedSize), header->format_version);
     RETURN_IF_ERROR(catalog.status());
     RETURN_IF_ERROR(validate_catalog(*catalog));
+    if (header->format_version == kSinceVersion3.version) convert_hold_id_limits(*catalog);
     if (header->zero == 0 && header->format_version < kSinceVersion4.version) convert_flagged_revocations(*catalog);
     return catalog;
 }
@@ -148,19 +156,8 @@ bool HostAccess::is_volume_visible_since(VolumeId id, uint64_t catalog_version) 
     return is_unrestricted || (is_volume_visible(id) && host->get_grant_version(id) <= catalog_version);
 }
 
-HoldId Volume::get_hold_id_limit() const {
-    const auto entry = client_generations.find(kHoldIdLimitKey);
-    return entry == client_generations.end() ? kNoHold : entry->second;
-}
-
-void Volume::set_hold_id_limit(HoldId limit) {
-    client_generations.erase(kHoldIdLimitKey);
-    if (limit != kNoHold) client_generations[kHoldIdLimitKey] = limit;
-}
-
-bool Catalog::is_kept_for_hold(const Volume& volume) const {
-    return std::any_of(holds.begin(), holds.lower_bound(volume.get_hold_id_limit()),
-                       [](const auto& entry) { return entry.second.state == HoldState::kPending; });
+bool Catalog::has_pending_hold() const {
+    return std::ranges::any_of(holds, [](const auto& entry) { return entry.second.state == HoldState::kPending; });
 }
 
 const Volume* Catalog::find_volume(VolumeId id) const {

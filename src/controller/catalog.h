@@ -8,7 +8,7 @@
 
 #include "common/codec.h"
 #include "common/config.h"
-#include "format/object_keys.h"
+#include "format/restore_point_manifest.h"
 #include "format/topology.h"
 
 namespace vdarray {
@@ -28,11 +28,12 @@ struct Volume {
     std::map<std::string, uint64_t> client_generations;  // Highest generation opened by each NBD client id.
     bool has_revoked_grant = false;  // A host has lost a grant of it, so its later grants need a version.
 
-    // Holds with a lower id were created before the deletion of this volume. kNoHold if none was pending then.
-    HoldId get_hold_id_limit() const;
-    void set_hold_id_limit(HoldId limit);
+    // Only from format version 3, whose holds have the catalog of their activation: those with a lower id were created
+    // before the deletion of this volume.
+    HoldId legacy_hold_id_limit = kNoHold;
+
     VDARRAY_TAGGED_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
-                          client_generations, kSinceVersion4, has_revoked_grant)
+                          client_generations, kSinceVersion4, has_revoked_grant, legacy_hold_id_limit)
 };
 
 struct DeletedVolume {
@@ -143,10 +144,13 @@ struct Hold {
     std::string name;
     uint64_t creation_time_ms = 0;  // Unix time.
     HoldState state = HoldState::kPending;
+    uint64_t catalog_version = 0;  // Of its creation. 0 for a hold of format version 2 or 3.
+    // Set by the activation. A hold that format version 2 or 3 activated has root copies instead.
+    std::optional<RestorePointKey> manifest_key;
 
     // NAME@CREATION_TIME. A name can be reused, and a copy of the bucket keeps released holds.
     std::string get_qualified_name() const;
-    VDARRAY_TAGGED_FIELDS(name, creation_time_ms, state)
+    VDARRAY_TAGGED_FIELDS(name, creation_time_ms, state, kSinceVersion4, catalog_version, manifest_key)
 };
 
 // Describes the restore that made the array. The default value is that of an array made by `array create`.
@@ -174,7 +178,7 @@ struct Catalog {
     Topology topology;
     uint64_t creation_time_ms = 0;  // Unix time of `array create` or `array restore`. 0: unknown.
     RestoreRecord restore;
-    HoldId next_hold_id = 1;
+    HoldId next_hold_id = 1;  // Only format versions 2 and 3 advanced it.
     std::map<HoldId, Hold> holds;
     // The last admin changes of volume, host and hold names. It has all that are later than `min_base_version`.
     std::array<NameChange, 32> name_changes{};
@@ -197,8 +201,9 @@ struct Catalog {
 
     // The ancestors that have the same host-visible identifiers.
     std::vector<ArrayId> list_conflicting_arrays() const;
-    // True if `volume` is deleted, and must not be dropped yet because a pending hold includes it.
-    bool is_kept_for_hold(const Volume& volume) const;
+    bool is_hold_pending(HoldId id) const { return holds.contains(id) && holds.at(id).state == HoldState::kPending; }
+    // Load balancing then moves no shard, because the hold would need a new marker.
+    bool has_pending_hold() const;
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;

@@ -8,15 +8,22 @@ namespace {
 constexpr size_t kMaxDownloadCount = 16;
 constexpr size_t kMaxRequestCount = 1024;
 constexpr Duration kResultLifetime = 10min;  // After the last request.
-constexpr HoldId kMaxHoldIdDistance = 4;     // Results for older holds are dropped.
+constexpr size_t kMaxHoldCount = 5;          // Results for older holds are dropped.
 
 }  // namespace
 
 Task<Status> ObjectVerifier::verify_object(VerifyObject request) {
     const auto& [key, hold_id] = request;
-    expiry_timer_.start(kResultLifetime, [this] { verified_segments_.clear(); });
-    const HoldId oldest_hold_id = hold_id - std::min(hold_id, kMaxHoldIdDistance);
-    verified_segments_.erase(verified_segments_.begin(), verified_segments_.lower_bound({oldest_hold_id, 0}));
+    expiry_timer_.start(kResultLifetime, [this] {
+        verified_segments_.clear();
+        hold_ids_.clear();
+    });
+    if (std::ranges::count(hold_ids_, hold_id) == 0) {
+        if (hold_ids_.size() == kMaxHoldCount) hold_ids_.erase(hold_ids_.begin());
+        hold_ids_.push_back(hold_id);
+        std::erase_if(verified_segments_,
+                      [this](const auto& entry) { return std::ranges::count(hold_ids_, entry.first.first) == 0; });
+    }
     if (verified_segments_[{hold_id, key.shard}].contains(key.segment)) co_return Status();
     // The controller then downloads the object, which takes nothing from the rate of refill.
     if (index_.get_missing_bytes() > 0 || request_count_ == kMaxRequestCount) {

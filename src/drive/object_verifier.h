@@ -28,6 +28,7 @@ private:
     size_t request_count_ = 0;
     size_t download_count_ = 0;
     Condition download_finished_;
+    std::vector<HoldId> hold_ids_;  // Those of `verified_segments_`, in the order of their first requests.
     std::map<std::pair<HoldId, ShardId>, absl::btree_set<SegmentId>> verified_segments_;
     Timer expiry_timer_;  // Clears `verified_segments_`.
 };

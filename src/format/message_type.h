@@ -56,6 +56,7 @@ enum class MessageType : uint16_t {
     kShardAnnouncement = 88,
     kForwardedPiece = 89,
     kForwardedResult = 90,
+    kMarkerRequest = 91,
     kRelayObjectRequest = 110,
 };
 

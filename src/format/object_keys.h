@@ -25,7 +25,7 @@ struct StripKey {
     }
 };
 
-using HoldId = uint64_t;  // Starts at 1 and is never reused.
+using HoldId = uint64_t;  // Random. Format versions 2 and 3 counted from 1.
 constexpr HoldId kNoHold = 0;
 
 // Identifies one copy of a root. The keys of one shard and hold sort by version.
@@ -35,6 +35,8 @@ struct RootCopyKey {
     ShardId shard = 0;
     Epoch epoch;
     uint64_t revision = 0;
+
+    bool operator==(const RootCopyKey&) const = default;
 };
 
 // "ARRAY/": every object of the array is under this prefix.

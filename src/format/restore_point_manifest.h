@@ -6,15 +6,6 @@
 
 namespace vdarray {
 
-// Unique within a history of an array, and ascending in the order of the instants.
-struct RestorePointId {
-    Epoch view;
-    uint64_t number = 0;
-
-    auto operator<=>(const RestorePointId&) const = default;
-    VDARRAY_FIELDS(view, number)
-};
-
 // Object keys with the same `array_id` and `hold_id` sort in the same order as these values.
 struct RestorePointKey {
     ArrayId array_id = 0;

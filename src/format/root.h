@@ -67,6 +67,23 @@ struct Checkpoint {
                           catalog_version, deleted_volumes, may_be_outdated)
 };
 
+// Unique within a history of an array, and ascending in the order of the instants.
+struct RestorePointId {
+    Epoch view;
+    uint64_t number = 0;
+
+    auto operator<=>(const RestorePointId&) const = default;
+    VDARRAY_FIELDS(view, number)
+};
+
+// Covers the checkpoints that owners have reported for restore points, whose manifests a leader can upload at any time.
+struct ReportedCheckpoint {
+    RestorePointId restore_point_id;  // Of the last one.
+    SegmentId max_segment_id;         // No segment of any of them is above it.
+
+    VDARRAY_TAGGED_FIELDS(restore_point_id, max_segment_id)
+};
+
 // Names the earlier root of the shard that a hold keeps in the bucket.
 struct HeldRoot {
     HoldId hold_id = kNoHold;
@@ -114,9 +131,10 @@ struct Root {
     std::array<AppliedPieces, kControllerCount> applied_pieces;
     Checkpoint checkpoint;
     Lineage lineage;
-    // Unix time of the oldest acknowledged change that the copies in the bucket lack. 0: none. Only for reports.
+    // Unix time of the oldest acknowledged change that the last restore point lacks. 0: none. Only for reports.
     uint64_t oldest_uncopied_change_ms = 0;
     std::vector<HeldRoot> held_roots;
+    std::optional<ReportedCheckpoint> reported_checkpoint;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
     LaggingMembers lagging_members;
     uint64_t catalog_change_time_ms = 0;  // Unix time of the catalog's last takeover or update.
@@ -149,7 +167,7 @@ struct Root {
     VDARRAY_TAGGED_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces,
                           checkpoint, kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots,
                           unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms, kSinceVersion4,
-                          history, accepted_loss_time_ms)
+                          history, accepted_loss_time_ms, reported_checkpoint)
 };
 
 }  // namespace vdarray

@@ -5,7 +5,7 @@
 namespace vdarray {
 namespace {
 
-// The resolution falls as entries accumulate, so that a year without copies takes 400,000 of them.
+// The resolution falls as entries accumulate, so that a year without a restore point takes 400,000 of them.
 constexpr Duration kResolution = 100ms;
 constexpr size_t kEntriesPerResolutionStep = 256;
 // By how much a successor may overstate the age. A busy shard's checkpoints keep it below this without extra roots.
@@ -41,7 +41,7 @@ void RestorePointTracker::record_root_change(const Root& root) {
     get_current_changes().last_revision = root.revision + 1;
 }
 
-void RestorePointTracker::record_copy(const Root& root) {
+void RestorePointTracker::record_restore_point(const Root& root) {
     while (!changes_.empty() && changes_.front().last_sequence <= root.checkpoint.flushed_sequence &&
            changes_.front().last_revision <= root.revision) {
         changes_.pop_front();

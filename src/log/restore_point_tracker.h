@@ -14,14 +14,14 @@ public:
     // Call these while `root` is edited for RootWriter::update. The first is for a change that has no log record.
     void record_root_change(const Root& root);
     void set_change_time(Root& root) const { root.oldest_uncopied_change_ms = get_oldest_change_ms(); }
-    // `root` is now in the bucket.
-    void record_copy(const Root& root);
+    // A restore point with `root` is now in the bucket.
+    void record_restore_point(const Root& root);
 
     // Zero if a restore would lack nothing.
     Duration get_age() const { return changes_.empty() ? 0ns : executor_.get_time() - changes_.front().time; }
 
 private:
-    // Consecutive changes, of which the first was made at `time`. A copy has them once it reaches both positions.
+    // Consecutive changes, of which the first was made at `time`. A root has them once it reaches both positions.
     struct Changes {
         Instant time;
         uint64_t unix_time_ms = 0;

@@ -20,16 +20,15 @@ constexpr uint64_t kProbesPerForeignCopy = 2 * kProbesPerVerification;
 // Roots with equal results need only one copy.
 Bytes encode_content(Root root) {
     root.revision = root.oldest_uncopied_change_ms = 0;
+    root.reported_checkpoint.reset();
     return encode(root);
 }
 
 }  // namespace
 
-RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay,
-                       RootVersion inherited_version)
+RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, Duration delay, RootVersion inherited_version)
     : runtime_(runtime),
       roots_(roots),
-      restore_point_(restore_point),
       delay_(delay),
       inherited_version_(std::move(inherited_version)),
       check_deadline_(runtime.executor.get_time() + kCheckTimeout),
@@ -85,7 +84,6 @@ Task<> RootBackup::run_copies() {
         while (roots_.get_root().revision == copied_revision_) co_await roots_.get_committed().wait();
         if (encode_content(roots_.get_root()) == copied_content_) {
             copied_revision_ = roots_.get_root().revision;
-            restore_point_.record_copy(roots_.get_root());
             copied_.notify_all();
             continue;
         }
@@ -101,7 +99,6 @@ Task<> RootBackup::run_copies() {
             continue;
         }
         backoff.reset();
-        restore_point_.record_copy(root);
         copied_revision_ = root.revision;
         copied_content_ = encode_content(std::move(root));
         copied_key_ = key;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "io/runtime.h"
-#include "log/restore_point_tracker.h"
+#include "log/root_writer.h"
 
 namespace vdarray {
 
@@ -13,8 +13,7 @@ public:
 
     // `inherited_version` is that of the root from which this epoch started.
     // A root is copied within `delay` of its commit, or at once if a task waits for it.
-    RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay,
-               RootVersion inherited_version);
+    RootBackup(const Runtime& runtime, RootWriter& roots, Duration delay, RootVersion inherited_version);
 
     // Returns once the root that is committed now, or a later one, is in the bucket.
     Task<> wait_until_copied();
@@ -51,7 +50,6 @@ private:
 
     Runtime runtime_;
     RootWriter& roots_;
-    RestorePointTracker& restore_point_;
     Duration delay_;
     RootVersion inherited_version_;
     bool has_listed_ = false;

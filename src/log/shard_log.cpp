@@ -29,7 +29,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       reader_(drives_, {{shard.root.shard, shard.root.epoch}, shard.root.ranges, std::move(shard.holders)},
               [this](const ShardPromise& promise) { on_rejection(promise); }),
       restore_point_(runtime_.executor, roots_),
-      backup_(runtime_, roots_, restore_point_, options.backup_delay, shard.inherited_version),
+      backup_(runtime_, roots_, options.backup_delay, shard.inherited_version),
       tasks_(runtime_.executor) {
     if (get_root().unconfirmed_restart) tasks_.spawn(confirm_restart());
     tasks_.spawn(run_drive_monitor());
@@ -108,8 +108,18 @@ Task<> ShardLog::scan_recovered_headers(HeaderConsumer consumer, TaskScope& task
                         reader_.get_source(flushed_sequence + 1, last_recovered_sequence_), std::move(consumer))));
 }
 
+Future<> ShardLog::record_reported_checkpoint(ReportedCheckpoint checkpoint) {
+    return roots_.update([checkpoint](Root& root) {
+        const SegmentId previous_id = root.reported_checkpoint.value_or(checkpoint).max_segment_id;
+        root.reported_checkpoint = {checkpoint.restore_point_id, std::max(checkpoint.max_segment_id, previous_id)};
+    });
+}
+
 Future<> ShardLog::add_held_root(HeldRoot held_root) {
-    return roots_.update([held_root](Root& root) { root.held_roots.push_back(held_root); });
+    return roots_.update([held_root](Root& root) {
+        std::erase_if(root.held_roots, [&](const HeldRoot& other) { return other.hold_id == held_root.hold_id; });
+        root.held_roots.push_back(held_root);
+    });
 }
 
 void ShardLog::remove_held_root(HoldId hold_id) {

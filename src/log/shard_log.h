@@ -3,6 +3,7 @@
 
 #include "log/bulk_log_reader.h"
 #include "log/record_queue.h"
+#include "log/restore_point_tracker.h"
 #include "log/root_backup.h"
 #include "log/takeover.h"
 
@@ -47,6 +48,7 @@ public:
     // Has the zero epoch after a forced restart, so that old devices cannot outdate the current ones.
     LogChange get_last_change() const;
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
+    void record_restore_point(const Root& root) { restore_point_.record_restore_point(root); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
     // An owner that is cut off from its drives cannot tell its successor's copies from those of a clone.
     bool is_root_copy_superseded() const {
@@ -73,6 +75,11 @@ public:
     Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
     // Only for the catalog.
     Future<> start_timeline();
+    Future<> commit_unchanged_root() {
+        return roots_.update([](Root& /*root*/) {});
+    }
+    Future<> record_reported_checkpoint(ReportedCheckpoint checkpoint);
+    // Replaces an earlier root of that hold.
     Future<> add_held_root(HeldRoot held_root);
     void remove_held_root(HoldId hold_id);
     // Returns once a checkpoint covers every record committed so far.

@@ -321,9 +321,9 @@ void revive_kept_volumes(Catalog& catalog, HoldId id) {
     std::set<std::string> names;
     std::vector<Volume*> duplicates;
     for (auto& [volume_id, volume] : catalog.volumes) {
-        if (id < volume.get_hold_id_limit()) {
+        if (id < volume.legacy_hold_id_limit) {
             volume.is_deleting = false;
-            volume.set_hold_id_limit(kNoHold);
+            volume.legacy_hold_id_limit = kNoHold;
         }
         if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
     }

@@ -132,6 +132,7 @@ Task<> Flusher::commit_flushes() {
         while (manifest_.get_run_count() >= Manifest::kMaxRunCount) co_await manifest_.get_change_condition().wait();
         size_t count = 0;
         for (; count < std::min(flushes_.size(), max_flush_count_) && flushes_[count].output; ++count) {
+            if (count > 0 && manifest_.is_capture_pending(flushes_[count - 1].memtable->get_last_sequence())) break;
             Flush& flush = flushes_[count];
             manifest_.add_flushed_run(flush.output->run, flush.memtable->get_last_sequence());
             flush.pin.reset();

@@ -52,7 +52,23 @@ bool is_placeholder_shadowed(const RunList& runs) {
            });
 }
 
+std::optional<std::vector<SegmentId>> list_segment_ids(const std::shared_ptr<const RunList>& runs) {
+    if (!runs || std::ranges::any_of(*runs, &Run::is_placeholder)) return std::nullopt;
+    return list_live_segments(*runs);
+}
+
 }  // namespace
+
+std::vector<SegmentId> list_live_segments(const RunList& runs) {
+    std::vector<SegmentId> ids;
+    for (const RunPointer& run : runs) {
+        for (const SegmentUsage& segment : run->footer.segments) {
+            if (!segment.is_released()) ids.push_back(segment.id);
+        }
+    }
+    std::ranges::sort(ids);
+    return ids;
+}
 
 Bytes encode_manifest_state(const ManifestState& state, uint8_t format_version) {
     Bytes bytes;
@@ -95,6 +111,7 @@ Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
       shard_(options.address.shard),
       flushed_sequence_(options.checkpoint.flushed_sequence),
       restore_point_ms_(options.checkpoint.restore_point_ms),
+      committed_checkpoint_{flushed_sequence_, options.checkpoint.segment_floor, options.checkpoint.state},
       scope_(options.runtime.executor) {
     scope_.spawn(open_runs(options.checkpoint.state));
     scope_.spawn(commit_checkpoints());
@@ -121,6 +138,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
             runs.push_back(make_placeholder(runs));
             set_runs(runs);
             committed_runs_ = runs_;
+            complete_captures();
         }
         if (is_placeholder_shadowed(*runs_)) {
             spdlog::info("shard {}: releasing the unreadable runs, whose volumes have all been deleted", shard_);
@@ -142,6 +160,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
         co_await commit_changes();
     } else {
         committed_runs_ = runs_;
+        complete_captures();
         committed_.notify_all();
     }
     is_loaded_ = true;
@@ -169,6 +188,7 @@ Task<Status> Manifest::load_footers(std::span<const RunReference> references, Du
 void Manifest::record_open_failure(const Status& error) {
     if (!has_open_failed_) spdlog::error("shard {}: cannot open the manifest: {}", shard_, get_message(error));
     has_open_failed_ = true;
+    complete_captures();
     changed_.notify_all();
 }
 
@@ -266,11 +286,31 @@ Task<> Manifest::commit_checkpoints() {
         const uint64_t number = requested_commit_number_;
         const SegmentId floor = get_segment_floor();
         std::shared_ptr<const RunList> runs = runs_;
-        co_await log_.commit_checkpoint({flushed_sequence_, floor, encode_manifest_state(state_), restore_point_ms_});
+        Checkpoint checkpoint{flushed_sequence_, floor, encode_manifest_state(state_), restore_point_ms_};
+        co_await log_.commit_checkpoint(checkpoint);
         completed_commit_number_ = number;
         if (runs) committed_runs_ = std::move(runs);
         committed_floor_ = floor;
+        committed_checkpoint_ = std::move(checkpoint);
+        complete_captures();
         committed_.notify_all();
+    }
+}
+
+void Manifest::capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) {
+    captures_.emplace(sequence, std::move(on_capture));
+    complete_captures();
+}
+
+bool Manifest::is_capture_pending(Sequence sequence) const {
+    return captures_.contains(sequence) && is_rule_enabled(Rule::kFlushExactlyToMarker);
+}
+
+void Manifest::complete_captures() {
+    if (!committed_runs_ && !has_open_failed_) return;
+    while (!captures_.empty() && captures_.begin()->first <= committed_checkpoint_.flushed_sequence) {
+        auto capture = captures_.extract(captures_.begin());
+        capture.mapped()({committed_checkpoint_, std::bind_front(list_segment_ids, committed_runs_)});
     }
 }
 

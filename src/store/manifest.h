@@ -27,6 +27,9 @@ Result<ManifestState> decode_manifest_state(ByteSpan bytes);
 Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state,
                                 bool omits_lost_runs = false);
 
+// Returns the segments that `runs` hold, in ascending order.
+std::vector<SegmentId> list_live_segments(const RunList& runs);
+
 // Changes take effect in memory at once, and reach the root by group commit.
 class Manifest {
 public:
@@ -71,6 +74,10 @@ public:
     // Returns the usage of the runs, and of the segments that running jobs have written or expect to write.
     SpaceUsage get_usage_with_jobs() const;
 
+    // Calls `on_capture` once the committed checkpoint ends at `sequence`. No commit may skip a pending capture.
+    void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture);
+    bool is_capture_pending(Sequence sequence) const;
+
     // The remaining methods require is_open().
     std::shared_ptr<const RunList> get_runs() const { return runs_; }
     // Includes the runs that are not loaded.
@@ -103,6 +110,7 @@ private:
     RunPointer make_placeholder(const RunList& loaded_runs) const;
     void set_runs(RunList runs);
     Task<> commit_checkpoints();
+    void complete_captures();
 
     StoreLog& log_;
     JobRunner& jobs_;
@@ -120,6 +128,8 @@ private:
     uint64_t completed_commit_number_ = 0;
     std::shared_ptr<const RunList> committed_runs_;
     SegmentId committed_floor_;
+    Checkpoint committed_checkpoint_;
+    std::multimap<Sequence, Callback<CapturedCheckpoint>> captures_;
     std::function<void(const Run&)> flush_observer_;
     Condition changed_;
     Condition commit_requested_;

@@ -25,13 +25,7 @@ constexpr size_t kMaxConcurrentRetryCount = 4;
 constexpr double kMaxEarlyReleaseFraction = 0.01;
 
 std::vector<SegmentUsage> select_orphans(std::vector<SegmentUsage> segments, const RunList& runs, SegmentId floor) {
-    std::vector<SegmentId> held;
-    for (const RunPointer& run : runs) {
-        for (const SegmentUsage& segment : run->footer.segments) {
-            if (!segment.is_released()) held.push_back(segment.id);
-        }
-    }
-    std::ranges::sort(held);
+    const std::vector<SegmentId> held = list_live_segments(runs);
     std::erase_if(segments, [&](const SegmentUsage& segment) {
         const bool is_below_floor = segment.id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
         return !is_below_floor || std::ranges::binary_search(held, segment.id);
@@ -114,7 +108,6 @@ Task<> SegmentDeleter::delete_objects(std::vector<SegmentUsage> segments) {
         Task<> deletion = delete_batch({batch.begin(), batch.end()}, bucket_generation);
         co_await await_with_timeout(start_task(scope_, std::move(deletion)), kBatchTimeout);
     }
-    jobs_.get_metrics().deleted_segments.Increment(segments.size());
 }
 
 void SegmentDeleter::release_bytes(std::span<SegmentUsage> segments) {
@@ -157,10 +150,26 @@ Task<std::vector<SegmentId>> SegmentDeleter::try_deletion(std::vector<SegmentId>
         std::ranges::partition(ids, [this](const SegmentId& id) { return !log_.is_segment_held(id); });
     for (const SegmentId& id : held_ids) deleting_segments_.erase(id);
     ids.erase(held_ids.begin(), held_ids.end());
+    const auto retained_ids =
+        std::ranges::partition(ids, [this](const SegmentId& id) { return !log_.is_segment_retained(id); });
+    retained_segments_.insert(retained_ids.begin(), retained_ids.end());
+    ids.erase(retained_ids.begin(), retained_ids.end());
     if (ids.empty()) co_return ids;
-    co_return co_await jobs_.run_job([ids](const JobContext& context) {
+    std::vector<SegmentId> remaining_ids = co_await jobs_.run_job([ids](const JobContext& context) {
         return context.reader.storage.delete_segments(context.reader.shard, ids, kMaxAttemptCount);
     });
+    jobs_.get_metrics().deleted_segments.Increment(ids.size() - remaining_ids.size());
+    co_return remaining_ids;
+}
+
+void SegmentDeleter::retry_retained_deletions() {
+    std::vector<SegmentUsage> segments;
+    std::erase_if(retained_segments_, [&](const SegmentId& id) {
+        if (log_.is_segment_retained(id)) return false;
+        segments.push_back({.id = id});
+        return true;
+    });
+    if (!segments.empty()) scope_.spawn(delete_objects(std::move(segments)));
 }
 
 Task<Status> SegmentDeleter::delete_orphans_without_upload(std::vector<SegmentUsage> orphans) {
@@ -181,7 +190,8 @@ Task<Status> SegmentDeleter::delete_orphans() {
                                    const JobContext& context) { return find_orphans(context, *runs, floor); });
     CO_RETURN_IF_ERROR(orphans.status());
     std::erase_if(*orphans, [this](const SegmentUsage& segment) {
-        return log_.is_segment_held(segment.id) || deleting_segments_.contains(segment.id);
+        return log_.is_segment_held(segment.id) || deleting_segments_.contains(segment.id) ||
+               retained_segments_.contains(segment.id);
     });
     if (orphans->empty()) co_return Status();
     co_await commit_segment_floor(*orphans);

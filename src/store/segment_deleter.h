@@ -11,7 +11,8 @@ namespace vdarray {
 // The object store is not fenced. A segment is therefore deleted only if a committed checkpoint that has been copied to
 // the bucket omits it and has a higher segment floor: no checkpoint of this or any later owner can then refer to it.
 // A held segment is skipped: drives drop it as it is not live, and its objects become orphans. The bucket can have
-// holds that the catalog lacks, so a search for them precedes each deletion.
+// holds that the catalog lacks, so a search for them precedes each deletion. Drives also drop a segment that a restore
+// point retains. Its id is remembered, because it is deleted seconds later, and a sweep lists the whole shard.
 class SegmentDeleter {
 public:
     SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
@@ -22,6 +23,7 @@ public:
     // Lists the bucket at increasing intervals, because a deposed owner can go on uploading. Never returns.
     Task<> sweep_orphans();
     void request_sweep() { sweep_request_.set_value(); }
+    void retry_retained_deletions();
     const DriveGroupBytes& get_pending_bytes() const { return pending_bytes_; }
 
 private:
@@ -33,7 +35,7 @@ private:
     Task<> delete_objects(std::vector<SegmentUsage> segments);
     // `bucket_generation` is that of the last search for holds.
     Task<> delete_batch(std::vector<SegmentUsage> segments, uint64_t bucket_generation);
-    // Returns the segments that remain although they are not held.
+    // Returns the segments that remain although they are neither held nor retained.
     Task<std::vector<SegmentId>> try_deletion(std::vector<SegmentId> ids);
     // Stops counting `segments` as stored, and sets their sizes to 0.
     void release_bytes(std::span<SegmentUsage> segments);
@@ -48,7 +50,8 @@ private:
     const ShardId shard_;
     DriveGroupBytes pending_bytes_;
     std::set<SegmentId> deleting_segments_;  // Those of the batches in flight.
-    size_t retry_count_ = 0;                 // The batches that are being retried now.
+    std::set<SegmentId> retained_segments_;
+    size_t retry_count_ = 0;  // The batches that are being retried now.
     Condition retry_finished_;
     size_t overdue_search_count_ = 0;
     std::vector<SegmentUsage> deferred_segments_;  // They wait for the end of the overdue searches.

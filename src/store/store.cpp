@@ -37,6 +37,7 @@ public:
         ++applied_sequence_;
         replay_.record_overwrite(record.header);
         buffer_.add_record(std::move(record));
+        if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
     }
     Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) override {
         return reader_.read_range({volume, offset, length});
@@ -46,6 +47,13 @@ public:
         return reader_.get_allocation({volume, offset, length});
     }
     void request_flush() override { flusher_.request_flush(applied_sequence_); }
+    void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) override {
+        ASSERT_INVARIANT(sequence >= applied_sequence_, "sequence={} is below applied_sequence={}", sequence,
+                         applied_sequence_);
+        manifest_.capture_checkpoint(sequence, std::move(on_capture));
+        if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
+    }
+    void retry_retained_deletions() override { deleter_.retry_retained_deletions(); }
     void request_orphan_sweep() override { deleter_.request_sweep(); }
     void forget_restore_sources() override { reader_.forget_restore_sources(); }
 

@@ -34,7 +34,8 @@ public:
     virtual Task<> wait_until_checkpoint_is_copied() = 0;
     // Reads the newest checkpoint in the bucket. Unlike the other calls, it can fail.
     virtual Task<Result<Checkpoint>> read_copied_checkpoint() = 0;
-    // Lists the bucket. Returns once is_segment_held covers every hold there, and no clone of the array is active.
+    // Lists the bucket. Returns once is_segment_held and is_segment_retained cover every hold and restore point there,
+    // and no clone of the array is active.
     virtual Task<> find_holds() = 0;
     // Returns once the drives have confirmed the epoch in reply to a message sent after this call.
     virtual Task<> confirm_epoch() = 0;
@@ -42,6 +43,8 @@ public:
     virtual bool is_nearly_full() const = 0;
     // True if a hold needs the objects of `segment`.
     virtual bool is_segment_held(const SegmentId& segment) const = 0;
+    // True if a restore point can need the objects of `segment`. See Store::retry_retained_deletions.
+    virtual bool is_segment_retained(const SegmentId& segment) const = 0;
 
     static constexpr size_t kMaxCheckpointStateSize = 8 * kKiB;
 };
@@ -53,6 +56,12 @@ struct BackgroundThread {
     TaskScope* tasks = nullptr;
     SegmentStorage* storage = nullptr;
     BulkLogReader* log_reader = nullptr;
+};
+
+struct CapturedCheckpoint {
+    Checkpoint checkpoint;
+    // Returns its segments in ascending order, or nullopt if a footer is not loaded. Any thread may call it.
+    std::function<std::optional<std::vector<SegmentId>>()> list_segments;
 };
 
 struct StoreStatus {
@@ -99,6 +108,12 @@ public:
                                                                        uint64_t length) = 0;
     // Flushes every record applied so far, without waiting for a full segment.
     virtual void request_flush() = 0;
+    // Flushes the records up to `sequence` apart from the later ones, none of which may have been applied. Calls
+    // `on_capture`, possibly at once, with a committed checkpoint that ends there, before any of its segments is
+    // deleted.
+    virtual void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) = 0;
+    // Deletes the segments that were kept only because they were retained.
+    virtual void retry_retained_deletions() = 0;
     // Deletes the segments that were kept only because they were held.
     virtual void request_orphan_sweep() = 0;
     // Makes reads stop using the sources of a restore, which may have become unreachable.

@@ -20,6 +20,10 @@ public:
     ~WriteBuffer();
 
     void add_record(Record record);
+    // Makes the next record start a new memtable.
+    void end_active_memtable() {
+        if (active_ != nullptr) freeze_active_memtable();
+    }
     // Called once, before any flush starts.
     void add_recovered_memtables(const MemtableQueue& memtables);
     Memtable::Limits get_memtable_limits() const { return limits_; }

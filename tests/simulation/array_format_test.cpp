@@ -82,7 +82,7 @@ public:
     // Creates and releases a hold, and returns the objects of the bucket while it was active.
     SimulatedBucket::Objects copy_bucket_under_hold() {
         const uint64_t time_ms = context.client.executor.get_unix_time_ms();
-        update_catalog([&](Catalog& catalog) { return add_hold(catalog, "nightly", time_ms); });
+        update_catalog([&](Catalog& catalog) { return add_hold(catalog, catalog.next_hold_id++, "nightly", time_ms); });
         context.wait_for(20s);
         SimulatedBucket::Objects objects = bucket.objects;
         update_catalog([](Catalog& catalog) { return release_hold(catalog, "nightly"); });
@@ -331,7 +331,9 @@ public:
     // Returns the qualified name.
     std::string create_hold_and_stop_nodes() {
         const Hold hold{"nightly", context.client.executor.get_unix_time_ms()};
-        update_catalog([&](Catalog& catalog) { return add_hold(catalog, hold.name, hold.creation_time_ms); });
+        update_catalog([&](Catalog& catalog) {
+            return add_hold(catalog, catalog.next_hold_id++, hold.name, hold.creation_time_ms);
+        });
         context.wait_for(20s);
         array.crash_all(CrashMode::kKill);
         context.wait_for(10s);
@@ -505,7 +507,7 @@ TEST_F(ArrayFormatTest, VolumeIsDeletedFromAFullCatalogDuringAPendingHold) {
     for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("volume-{}", index);
     update_catalog([&](Catalog& catalog) { return create_volumes(catalog, names, kMiB, ""); });
     bucket.faults.denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(array_id)});
-    update_catalog([](Catalog& catalog) { return add_hold(catalog, "nightly", 1); });
+    update_catalog([](Catalog& catalog) { return add_hold(catalog, catalog.next_hold_id++, "nightly", 1); });
 
     // Session keys fill the catalog to the last byte that a new entry may use.
     const auto try_add_session = [&](size_t key_size) {

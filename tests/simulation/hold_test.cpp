@@ -14,26 +14,30 @@ void expect_no_violation(const std::function<void(Script&)>& steps) {
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed=" << seed;
 }
 
-// Shard 0 takes and audits the hold, and collects its held segments, while shard 1 cannot upload its root.
-// With `has_unrecorded_root`, the hold's prefix has a root of shard 1, as if from an earlier owner.
-void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool has_unrecorded_root = false) {
+// Shard 0 takes the hold, and collects its held segments, while shard 1 cannot flush.
+// With `delays_manifest`, every shard takes and audits it, and the upload of its manifest fails instead.
+void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool delays_manifest = false) {
     Scenario& scenario = script.scenario;
     RunContext& context = script.context;
     SimulatedBucket& bucket = context.simulation.get_bucket();
     RecordedConnection* connection = script.connect(0);
     script.write(connection);
+    if (delays_manifest) {
+        bucket.faults.denials = {{.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(scenario.array_id)}};
+    } else {
+        bucket.faults.denials = {{.operation = ObjectOperation::kPut,
+                                  .prefix = get_shard_prefix(scenario.array_id, /*drive=*/0, /*shard=*/1)}};
+        script.write(script.connect(1, /*shard=*/1));
+    }
     const Instant hold_time(context.get_time());
-    const std::string root_key = format_root_copy_key({scenario.array_id, /*hold_id=*/1, /*shard=*/1});
-    bucket.faults.denials.push_back(
-        {.operation = ObjectOperation::kPut, .prefix = root_key.substr(0, root_key.rfind('/')), .is_silent = true});
-    if (has_unrecorded_root) bucket.objects[root_key] = bucket.objects.begin()->second;  // Only its key is read.
     TaskScope hold(context.client.executor);
     hold.spawn(scenario.admin.create_hold("backup"));
     script.wait_for(2s);
-    ASSERT_EQ(scenario.get_status(0).value().shards[0].holds.taken_ids, std::vector<HoldId>{1});
+    ASSERT_EQ(scenario.get_status(0).value().shards[0].holds.taken_ids.size(), 1);
     std::vector<StripKey> held_keys;
     for (const auto& [name, data] : bucket.objects) {
-        if (const std::optional<StripKey> key = parse_object_key(name)) held_keys.push_back(*key);
+        if (const std::optional<StripKey> key = parse_object_key(name); key && key->shard == 0)
+            held_keys.push_back(*key);
     }
     ASSERT_FALSE(held_keys.empty());
 
@@ -44,7 +48,7 @@ void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool 
     }
     ASSERT_TRUE(std::ranges::none_of(held_keys, is_live));
     for (const StripKey& key : held_keys) ASSERT_EQ(bucket.objects.erase(format_object_key(key)), 1);
-    if (has_unrecorded_root) script.wait_for(15s);  // The periodic audit is not yet due.
+    if (delays_manifest) script.wait_for(15s);  // The periodic audit is not yet due.
     bucket.faults.denials.clear();
     if (crashes_controller) script.crash_controller(0);
 
@@ -64,13 +68,13 @@ TEST(HoldTest, PendingHoldIsTakenAgainIfTheBucketLosesStripsAfterAnAudit) {
     }
 }
 
-TEST(HoldTest, AuditsRepeatIfAnUnrecordedRootStartedThemEarly) {
+TEST(HoldTest, AuditIsRepeatedIfTheUploadOfTheManifestFails) {
     expect_no_violation([](Script& script) {
-        lose_held_strips_after_audit(script, /*crashes_controller=*/false, /*has_unrecorded_root=*/true);
+        lose_held_strips_after_audit(script, /*crashes_controller=*/false, /*delays_manifest=*/true);
     });
 }
 
-TEST(HoldTest, UnreadableCatalogOfAnEarlierHoldDoesNotBlockANewHold) {
+TEST(HoldTest, UnreadableManifestOfAnEarlierHoldDoesNotBlockANewHold) {
     expect_no_violation([](Script& script) {
         TaskScope hold(script.context.client.executor);
         const auto is_finished = [&] { return hold.get_task_count() == 0; };
@@ -79,7 +83,8 @@ TEST(HoldTest, UnreadableCatalogOfAnEarlierHoldDoesNotBlockANewHold) {
         ASSERT_TRUE(script.context.wait_until(is_finished, 10s));
         script.context.simulation.get_bucket().faults.denials.push_back(
             {.operation = ObjectOperation::kGet,
-             .prefix = get_shard_roots_prefix(script.scenario.array_id, /*hold_id=*/1, kCatalogShard)});
+             .prefix = get_restore_points_prefix(script.scenario.array_id,
+                                                 script.context.get_catalog()->holds.begin()->first)});
         hold.spawn(script.scenario.admin.create_hold("nightly"));
         EXPECT_TRUE(script.context.wait_until(is_finished, 10s));
         script.context.simulation.get_bucket().faults.denials.clear();
@@ -92,19 +97,17 @@ TEST(HoldTest, FailedFinalAuditIsRepeatedBeforeThePeriodicRetry) {
         Scenario& scenario = script.scenario;
         auto& denials = script.context.simulation.get_bucket().faults.denials;
         const auto get_hold_status = [&] { return scenario.get_status(0).value().shards[0].holds; };
-        const auto get_prefix = [&](ShardId shard) {
-            return get_shard_roots_prefix(scenario.array_id, /*hold_id=*/1, shard);
-        };
+        const auto get_prefix = [&](ShardId shard) { return get_shard_prefix(scenario.array_id, /*drive=*/0, shard); };
         script.write(script.connect(0));
-        denials = {{.operation = ObjectOperation::kPut, .prefix = get_prefix(1)}};
+        denials = {{.operation = ObjectOperation::kList, .prefix = get_prefix(1)}};
         TaskScope hold(script.context.client.executor);
         hold.spawn(scenario.admin.create_hold("backup"));
-        for (int count = 0; count < 200 && get_hold_status().waiting_ids.empty(); ++count) script.wait_for(20ms);
-        ASSERT_EQ(get_hold_status().waiting_ids, std::vector<HoldId>{1});
-        denials = {{.operation = ObjectOperation::kGet, .prefix = get_prefix(0)}};
-        for (int count = 0; count < 200 && !get_hold_status().waiting_ids.empty(); ++count) script.wait_for(20ms);
-        script.wait_for(500ms);
-        ASSERT_EQ(get_hold_status().unaudited_ids, std::vector<HoldId>{1});
+        for (int count = 0; count < 200 && get_hold_status().taken_ids.empty(); ++count) script.wait_for(20ms);
+        ASSERT_EQ(get_hold_status().taken_ids.size(), 1);
+        denials = {{.operation = ObjectOperation::kList, .prefix = get_prefix(0)}};
+        script.wait_for(1s);
+        ASSERT_EQ(scenario.get_status(0).value().shards[1].holds.taken_ids.size(), 1);
+        ASSERT_EQ(get_hold_status().unaudited_ids.size(), 1);
         denials.clear();
         EXPECT_TRUE(script.context.wait_until([&] { return hold.get_task_count() == 0; }, 2s));
     });

@@ -57,9 +57,15 @@ LiveDataMonitor::LiveDataMonitor(RunContext& context, SimulatedArray& array, Dri
 }
 
 void LiveDataMonitor::record_object_change(const std::string& key, const Buffer* data) {
+    const std::optional<RestorePointKey> point = parse_restore_point_key(key);
+    if (point && point->hold_id == kNoHold && data != nullptr && tasks_.get_task_count() > 0)
+        tasks_.spawn(record_restore_point(decode_restore_point_manifest(*point, *data).value()));
     const std::optional<StripKey> strip = parse_object_key(key);
     if (!strip) return;
-    if (data == nullptr) return record_removal(*strip, "object " + key);
+    if (data == nullptr) {
+        check_retention(*deleted_segments_.emplace(strip->array_id, strip->shard, strip->segment).first);
+        return record_removal(*strip, "object " + key);
+    }
     archive_[{strip->shard, strip->segment}][get_strip_index(*strip)] = *data;
     uploaded_strips_.push_back(*strip);
 }
@@ -95,11 +101,15 @@ Task<std::optional<std::vector<SegmentKeys>>> LiveDataMonitor::read_live_segment
     }
     // Of the 4 holders of a committed root, 2 can have an old device, so at most 1 may be silent.
     if (roots.size() < kDriveGroupSize - 1) co_return std::nullopt;
-    const Root root = std::ranges::max(roots, {}, &Root::get_version);
+    co_return co_await read_segments(std::ranges::max(roots, {}, &Root::get_version));
+}
+
+Task<std::optional<std::vector<SegmentKeys>>> LiveDataMonitor::read_segments(Root root) {
     std::vector<SegmentKeys> segments;
     if (root.checkpoint.state.empty()) co_return segments;
     ArchiveStorage storage(archive_);
-    const ChunkReader reader{storage, {root.array_id, shard, context_.config.get_drive_group_count(), root.lineage}};
+    const ChunkReader reader{storage,
+                             {root.array_id, root.shard, context_.config.get_drive_group_count(), root.lineage}};
     const ManifestState state = decode_manifest_state(root.checkpoint.state).value();
     for (const RunReference& reference : state.runs) {
         const Result<RunPointer> run = co_await load_run(reader, reference);
@@ -109,6 +119,31 @@ Task<std::optional<std::vector<SegmentKeys>>> LiveDataMonitor::read_live_segment
         }
     }
     co_return segments;
+}
+
+Task<> LiveDataMonitor::record_restore_point(RestorePointManifest manifest) {
+    std::set<SegmentName> segments;
+    for (const Root& root : manifest.shard_roots) {
+        for (const SegmentKeys& keys : (co_await read_segments(root)).value_or(std::vector<SegmentKeys>()))
+            segments.emplace(root.array_id, root.shard, keys[0].segment);
+    }
+    auto& newest = newest_restore_points_[manifest.key.array_id];
+    if (manifest.key <= newest.first) co_return;
+    newest = {manifest.key, segments};
+    co_await sleep_for(0ns);  // The upload takes effect.
+    for (const SegmentName& segment : segments) {
+        if (deleted_segments_.contains(segment)) check_retention(segment);
+    }
+}
+
+void LiveDataMonitor::check_retention(const SegmentName& segment) {
+    const auto& [array_id, shard, id] = segment;
+    const auto& [key, segments] = newest_restore_points_[array_id];
+    if (!segments.contains(segment) || tasks_.get_task_count() == 0) return;
+    const std::string name = format_restore_point_key(key);
+    if (!context_.simulation.get_bucket().objects.contains(name)) return;
+    context_.report_violation("retention", fmt::format("{} needs the deleted segment {}-{:x} of shard {}", name,
+                                                       id.epoch.get_counter(), id.number, shard));
 }
 
 // A segment that was rightly removed is in no later manifest.

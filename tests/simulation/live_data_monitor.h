@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "format/restore_point_manifest.h"
 #include "simulation/drive_observer.h"
 #include "simulation/simulated_array.h"
 
@@ -9,6 +10,7 @@ namespace vdarray {
 
 // Checks throughout a run, against manifests that it reads from the drives' roots and its own archive of uploads:
 //   live copies      No node removes a valid local copy or an object of a live segment, or a strip that is not its own.
+//   retention        No node deletes an object of the newest restore point.
 //   truthful status  No controller reports `healthy` for long while a live strip lacks a copy.
 class LiveDataMonitor {
 public:
@@ -35,6 +37,9 @@ private:
     void record_removal(const StripKey& key, const std::string& description);
     // Gives nullopt unless the result is at least as new as every manifest that was committed before the call.
     Task<std::optional<std::vector<SegmentKeys>>> read_live_segments(ShardId shard);
+    Task<std::optional<std::vector<SegmentKeys>>> read_segments(Root root);
+    Task<> record_restore_point(RestorePointManifest manifest);
+    void check_retention(const SegmentName& segment);
     Task<> check_removals();
     Task<bool> is_reported_healthy();
     Task<> check_status();
@@ -45,6 +50,8 @@ private:
     std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kDriveGroupSize>> archive_;
     std::map<SegmentName, std::pair<Duration, std::string>> first_removals_;  // The time and a description.
     std::vector<StripKey> uploaded_strips_;
+    std::set<SegmentName> deleted_segments_;  // A node has deleted one of their objects.
+    std::map<ArrayId, std::pair<RestorePointKey, std::set<SegmentName>>> newest_restore_points_;
     std::set<ShardId> unchecked_shards_;
     std::set<ArrayId> protected_arrays_;
     TaskScope tasks_;

@@ -167,7 +167,8 @@ TEST(LostRecordTest, HoldIsPartialUntilTheLostSectorsAreOverwritten) {
         Script& script = volume.script;
         const auto create_hold = [&](const std::string& name) {
             const auto update = [&](ControllerNode& node) {
-                return node.update_catalog([&](Catalog& catalog) { return add_hold(catalog, name, 0); });
+                return node.update_catalog(
+                    [&](Catalog& catalog) { return add_hold(catalog, /*id=*/catalog.version, name, 0); });
             };
             EXPECT_TRUE(
                 script.context.try_run_task(script.scenario.array.controllers[1].call(update), 5s).value()->ok());

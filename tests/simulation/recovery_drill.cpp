@@ -45,10 +45,12 @@ Task<> RecoveryDrill::run_drill() {
     if (uses_hold_) co_await scenario_.admin.create_hold(kHoldName);
     co_await sleep_for(context_.random.generate_duration(0ns, kMaxPhaseDuration));
     co_await restore_second_array();
+    std::vector<Result<Bytes>> images;
     for (VolumeWorkload* workload : scenario_.get_permanent_workloads()) {
-        co_await check_volume(*workload, included_time);
+        images.push_back(co_await check_volume(*workload, included_time));
         co_await overwrite_volume(*workload);
     }
+    if (uses_hold_) check_restored_volumes(scenario_, images, included_time);
     co_await sleep_for(kMaxPhaseDuration);
     array_.crash_all(CrashMode::kKill);
     if (uses_hold_) co_await scenario_.admin.release_hold(kHoldName);
@@ -69,9 +71,10 @@ Task<> RecoveryDrill::restore_second_array() {
 }
 
 // Without a hold, the volume can be absent or unreadable, but never wrong.
-Task<> RecoveryDrill::check_volume(VolumeWorkload& workload, Instant included_time) {
-    const Result<Bytes> image = co_await read_restored_range(context_, config_, workload);
+Task<Result<Bytes>> RecoveryDrill::check_volume(VolumeWorkload& workload, Instant included_time) {
+    Result<Bytes> image = co_await read_restored_range(context_, config_, workload);
     if (image.ok() || uses_hold_) check_restored_range(context_, workload, image, included_time);
+    co_return image;
 }
 
 Task<> RecoveryDrill::overwrite_volume(VolumeWorkload& workload) {

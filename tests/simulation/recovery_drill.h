@@ -21,7 +21,7 @@ public:
 private:
     Task<> run_drill();
     Task<> restore_second_array();
-    Task<> check_volume(VolumeWorkload& workload, Instant included_time);
+    Task<Result<Bytes>> check_volume(VolumeWorkload& workload, Instant included_time);
     Task<> overwrite_volume(VolumeWorkload& workload);
     void check_request(std::string_view method, const std::string& key);
 

@@ -20,18 +20,26 @@ public:
         }
     }
 
+    Instant get_last_visible_start_time() const {
+        Instant start_time = Instant::min();
+        for (const WriteTag tag : tags_) {
+            if (tag != kZeroTag && History::get_writer(tag) < operations_.size())
+                start_time = std::max(start_time, operations_[History::get_writer(tag)].start);
+        }
+        return start_time;
+    }
+
     // Every write that was acknowledged before `included_time` must be in the prefix.
     std::string describe_violation(Instant included_time) const {
         // A visible write follows every write that was acknowledged before it started.
+        included_time = std::max(included_time, get_last_visible_start_time());
         std::vector<Instant> visible_end_times(tags_.size(), Instant::min());
         for (size_t index = 0; index < tags_.size(); ++index) {
             if (tags_[index] == kZeroTag) continue;
             if (History::get_writer(tags_[index]) >= operations_.size()) {
                 return fmt::format("sector {} holds data that was never written", index);
             }
-            const History::Operation& writer = operations_[History::get_writer(tags_[index])];
-            included_time = std::max(included_time, writer.start);
-            visible_end_times[index] = writer.end;
+            visible_end_times[index] = operations_[History::get_writer(tags_[index])].end;
         }
         for (const History::Operation& operation : operations_) {
             if (operation.type != BlockOperation::kZero) continue;
@@ -127,15 +135,37 @@ void check_restored_range(RunContext& context, VolumeWorkload& workload, const R
     if (!violation.empty()) context.report_violation("restore", fmt::format("{}: {}", record.volume.name, violation));
 }
 
+void check_restored_volumes(Scenario& scenario, std::span<const Result<Bytes>> images, Instant included_time) {
+    const std::vector<VolumeWorkload*>& workloads = scenario.get_permanent_workloads();
+    std::vector<std::pair<std::string, PrefixChecker>> checkers;
+    Instant last_start_time = Instant::min();
+    for (size_t index = 0; index < workloads.size(); ++index) {
+        const Result<Bytes>& image = images[index];
+        if (absl::IsNotFound(image.status()) && included_time == Instant::min()) continue;
+        check_restored_range(scenario.context, *workloads[index], image, included_time);
+        if (!image.ok()) continue;
+        const VolumeRecord& record = workloads[index]->get_record();
+        checkers.emplace_back(record.volume.name, PrefixChecker(record, workloads[index]->get_active_offset(), *image));
+        last_start_time = std::max(last_start_time, checkers.back().second.get_last_visible_start_time());
+    }
+    // Every volume is created before the first write.
+    if (checkers.size() < workloads.size() && last_start_time != Instant::min())
+        scenario.context.report_violation("one instant", "a volume is absent, and another has a later write");
+    for (const auto& [name, checker] : checkers) {
+        if (const std::string violation = checker.describe_violation(last_start_time); !violation.empty())
+            scenario.context.report_violation("one instant", fmt::format("{}: {}", name, violation));
+    }
+}
+
 void expect_restored_volumes(Scenario& scenario, Instant included_time) {
     RunContext& context = scenario.context;
+    std::vector<Result<Bytes>> images;
     for (VolumeWorkload* workload : scenario.get_permanent_workloads()) {
-        const auto image =
-            context.try_run_task(read_restored_range(context, context.config, *workload), kRestoreTimeout);
+        auto image = context.try_run_task(read_restored_range(context, context.config, *workload), kRestoreTimeout);
         if (!image) context.abort_run("restore", fmt::format("cannot read {}", workload->get_record().volume.name));
-        if (absl::IsNotFound(image->status()) && included_time == Instant::min()) continue;
-        check_restored_range(context, *workload, *image, included_time);
+        images.push_back(*std::move(image));
     }
+    check_restored_volumes(scenario, images, included_time);
 }
 
 void expect_restore(Scenario& scenario, const RestoreOptions& options, Instant included_time) {

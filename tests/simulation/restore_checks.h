@@ -17,7 +17,10 @@ Task<Result<Bytes>> read_restored_range(RunContext& context, const Config& confi
 // `image` must be the result of a prefix of the volume's writes that has all those acknowledged before `included_time`.
 void check_restored_range(RunContext& context, VolumeWorkload& workload, const Result<Bytes>& image,
                           Instant included_time);
-// Checks every volume. With Instant::min(), a volume may be absent.
+// `images` has those of the permanent volumes. Together they must show one instant: with a write, every write that was
+// acknowledged before it was sent. With Instant::min(), the volumes may be absent.
+void check_restored_volumes(Scenario& scenario, std::span<const Result<Bytes>> images, Instant included_time);
+// Reads every volume for check_restored_volumes.
 void expect_restored_volumes(Scenario& scenario, Instant included_time);
 
 void expect_restore(Scenario& scenario, const RestoreOptions& options, Instant included_time);

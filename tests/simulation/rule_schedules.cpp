@@ -6,6 +6,7 @@
 #include "simulation/bucket_schedules.h"
 #include "simulation/eviction_schedules.h"
 #include "simulation/restore_checks.h"
+#include "simulation/restore_point_schedules.h"
 #include "simulation/restore_schedules.h"
 #include "simulation/slow_controller_schedules.h"
 #include "simulation/storage_checks.h"
@@ -413,6 +414,22 @@ std::vector<RuleSchedule> list_rule_schedules() {
          kDirectedSeedCount},
         {RULE(TestSpeedBeforeFailback), "stability",
          make_slow_controller_options(1, {.network = {.bandwidth = 2'500'000}}), kDirectedSeedCount},
+        make_directed(RULE(WithholdResultsBehindMarker), "one instant",
+                      {.steps = restore_dependent_writes_after_late_markers, .shard_count = 2, .flush_age = 100ms}),
+        make_directed(RULE(AbandonMarkerAfterEarlyRelease), "one instant",
+                      {.steps = restore_dependent_writes_after_late_markers, .shard_count = 2, .flush_age = 100ms}),
+        make_directed(RULE(FlushExactlyToMarker), "one instant",
+                      {.steps = restore_dependent_writes_after_late_markers, .shard_count = 2, .flush_age = 100ms}),
+        make_directed(RULE(RetainRestorePointSegments), "retention",
+                      {.steps = collect_garbage_while_another_shard_cannot_flush, .shard_count = 2, .flush_age = 1s}),
+        make_directed(RULE(RetainListedRestorePoints), "restore",
+                      {.steps = restore_during_the_repair_of_a_rollback, .shard_count = 2, .flush_age = 1s}),
+        make_directed(RULE(SuccessorRetainsReportedCheckpoint), "retention",
+                      {.steps = collect_garbage_after_a_takeover_before_the_manifest_is_uploaded,
+                       .shard_count = 2,
+                       .flush_age = 1s}),
+        make_directed(RULE(KeepRestorePointUntilRepair), "restore",
+                      {.steps = restore_during_the_repair_of_a_rollback, .shard_count = 2, .flush_age = 1s}),
         make_directed(RULE(KeepHeldSegments), "restore",
                       {.steps = restore_a_hold_after_collection, .flush_age = 100ms}),
         make_directed(RULE(SuccessorKeepsHolds), "restore",

@@ -86,8 +86,8 @@ Task<> VolumeAdmin::delete_volume(VolumeWorkload& workload) {
 }
 
 Task<> VolumeAdmin::create_hold(std::string name) {
-    co_await update_catalog([name](Catalog& catalog) {
-        const Status status = add_hold(catalog, name, 0);
+    co_await update_catalog([name, id = context_.random.generate_id()](Catalog& catalog) {
+        const Status status = add_hold(catalog, id, name, 0);
         return absl::IsAlreadyExists(status) ? Status() : status;
     });
     const auto is_active = [&](const auto& entry) {

@@ -73,6 +73,7 @@ public:
     Task<Result<Checkpoint>> read_copied_checkpoint() override { co_return state_.copied_checkpoint; }
     Task<> find_holds() override { co_return; }
     Task<> confirm_epoch() override;
+    bool is_segment_retained(const SegmentId& /*segment*/) const override { return false; }
     bool is_segment_held(const SegmentId& /*segment*/) const override { return false; }
     bool is_nearly_full() const override { return false; }
 

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
-// Other drive groups can have the volumes and holds of a lost catalog. The gap is random, as a loss can be repeated.
+// Other drive groups can have the volumes of a lost catalog. The gap is random, as a loss can be repeated.
 constexpr uint32_t kMinIdGap = 1U << 17;
 
 size_t count_entries(const Catalog& catalog) {
@@ -58,7 +58,6 @@ void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
     if (shard.root.checkpoint.may_be_outdated) {
         const uint32_t id_gap = kMinIdGap + runtime_.random.generate_below(kMinIdGap);
         catalog.next_volume_id += id_gap;
-        catalog.next_hold_id += id_gap;
     }
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
     view_ = shard.root.epoch;

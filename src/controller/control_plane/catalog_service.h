@@ -41,6 +41,7 @@ public:
     bool has_role() const { return view_ != Epoch{}; }
     // Null unless this controller leads.
     const ShardLog* get_log() const { return log_.get(); }
+    ShardLog* get_log() { return log_.get(); }
 
 private:
     struct PendingUpdate {

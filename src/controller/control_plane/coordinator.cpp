@@ -181,9 +181,12 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
-    role_tasks_.spawn(
-        run_hold_service(runtime_.replace_object_store(catalog_store_), catalog_, [this] { return get_status(); }));
-    role_tasks_.spawn(release_source_when_copied(catalog_, [this] { return get_status(); }));
+    const Runtime relayed_runtime = runtime_.replace_object_store(catalog_store_);
+    markers_.emplace(MarkerService::Options{runtime_, config_, catalog_, peer_, workers_});
+    restore_points_.emplace(RestorePointPublisher::Options{relayed_runtime, config_, catalog_, *markers_,
+                                                           [this] { return drives_.get_statuses(); }});
+    role_tasks_.spawn(run_hold_service(relayed_runtime, catalog_, *markers_));
+    role_tasks_.spawn(release_source_when_copied(catalog_, *restore_points_, [this] { return get_status(); }));
 }
 
 Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
@@ -264,6 +267,8 @@ Task<> Coordinator::hold_role() {
     if (session_state_ == SessionState::kFollowerAdmitted)
         rejoin_backoff_.record_session_end(runtime_.executor.get_time());
     role_tasks_.cancel_all();
+    restore_points_.reset();
+    markers_.reset();
     leadership_.reset();
     restarts_.record_catalog_progress();
     catalog_.stop();

@@ -15,6 +15,7 @@
 #include "controller/control_plane/object_store_relay.h"
 #include "controller/control_plane/rejoin_backoff.h"
 #include "controller/control_plane/restart_verifier.h"
+#include "controller/control_plane/restore_point_publisher.h"
 #include "controller/control_plane/speed_monitor.h"
 #include "controller/control_plane/status_collector.h"
 
@@ -61,6 +62,7 @@ private:
     Task<Result<ControllerReport>> serve(GetReport request);
     Task<Result<EmptyReply>> serve(AcquireShard request);
     Task<Result<EmptyReply>> serve(ReleaseShard request);
+    Task<Result<MarkerRequest::Reply>> serve(MarkerRequest request);
     auto serve(RelayObjectRequest request) { return catalog_store_.serve(std::move(request)); }
     auto serve(GetLogProgress request) { return restarts_.serve(request); }
     auto serve(auto catalog_request) { return catalog_.serve(std::move(catalog_request)); }
@@ -142,6 +144,8 @@ private:
     Condition changed_;
 
     std::optional<Leadership> leadership_;
+    std::optional<MarkerService> markers_;
+    std::optional<RestorePointPublisher> restore_points_;
     TaskScope role_tasks_;  // Cancelled when the role ends.
     TaskScope peer_requests_;
     TaskScope tasks_;

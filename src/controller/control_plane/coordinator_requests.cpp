@@ -34,6 +34,8 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
             return serve_request<AcquireShard>(channel, message);
         case MessageType::kReleaseShard:
             return serve_request<ReleaseShard>(channel, message);
+        case MessageType::kMarkerRequest:
+            return serve_request<MarkerRequest>(channel, message);
         case MessageType::kRelayObjectRequest:
             return serve_request<RelayObjectRequest>(channel, message);
         case MessageType::kGetLogProgress:
@@ -115,6 +117,11 @@ Task<Result<EmptyReply>> Coordinator::serve(ReleaseShard request) {
     co_return EmptyReply{};
 }
 
+Task<Result<MarkerRequest::Reply>> Coordinator::serve(MarkerRequest request) {
+    CO_RETURN_IF_ERROR(check_shard_command(request.id.view, /*shard=*/0));
+    co_return co_await serve_marker_request(workers_, request);
+}
+
 Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     ControllerReport report = co_await collector_.collect_local_report();
     ControllerStatus& controller = report.controller;
@@ -137,7 +144,9 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     } else if (const ShardLog* log = catalog_.get_log()) {
         report.shards.push_back({kCatalogShard, index_, view_, log->get_live_members(), log->describe_stall()});
         report.shards.back().restore_point_age = log->get_restore_point_age();
-        report.shards.back().redundancy.is_root_copy_absent = log->is_root_copy_absent();
+        report.shards.back().redundancy.is_root_copy_absent =
+            log->is_root_copy_absent() || !restore_points_ || restore_points_->is_manifest_absent();
+        if (restore_points_) report.shards.back().foreign_restore_points = restore_points_->get_foreign_keys();
         report.shards.back().redundancy.is_root_copy_superseded = log->is_root_copy_superseded();
         report.shards.back().redundancy.checked_verification_ids = log->list_checked_verifications();
         report.shards.back().outage = log->get_outage();

@@ -22,7 +22,7 @@ uint64_t get_min_controller_load(const Config::Controller& settings) {
 std::vector<DeletedVolume> list_droppable_volumes(const Catalog& catalog) {
     std::vector<DeletedVolume> volumes;
     for (const auto& [id, volume] : catalog.volumes) {
-        if (volume.is_deleting && !catalog.is_kept_for_hold(volume)) volumes.push_back({id, volume.shard});
+        if (volume.is_deleting) volumes.push_back({id, volume.shard});
     }
     return volumes;
 }
@@ -147,7 +147,7 @@ void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
             return;
         loads.push_back({status.shard, placements_[status.shard].owner, status.load->total});
         movable_shards[status.shard] = status.load->multipath >= kMinMultipathShare * status.load->total &&
-                                       !is_taking_hold(status, *catalog_.get_snapshot());
+                                       !catalog_.get_snapshot()->has_pending_hold();
     }
     if (loads.size() != placements_.size()) return;
     const auto filter = [&](const LoadBalancer::Shard& shard, size_t, auto) -> bool {

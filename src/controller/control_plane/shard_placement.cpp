@@ -6,14 +6,6 @@
 
 namespace vdarray {
 
-bool is_taking_hold(const ShardStatus& status, const Catalog& catalog) {
-    return std::ranges::any_of(catalog.holds, [&](const auto& entry) {
-        const auto has_id = [&](const std::vector<HoldId>& ids) { return std::ranges::count(ids, entry.first) > 0; };
-        const bool is_auditing = has_id(status.holds.unaudited_ids) && !has_id(status.holds.waiting_ids);
-        return entry.second.state == HoldState::kPending && (!has_id(status.holds.taken_ids) || is_auditing);
-    });
-}
-
 ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers)
     : context_(context),
       workers_(workers),
@@ -59,7 +51,7 @@ void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses, c
         if (status.worker != shards_[status.shard].home) return;  // The report predates a move.
         if (follow_moved_log(status.shard, catalog.topology)) return;
         loads.push_back({status.shard, status.worker, status.load->total});
-        movable_shards[status.shard] = !is_taking_hold(status, catalog);
+        movable_shards[status.shard] = !catalog.has_pending_hold();
     }
     const auto filter = [&](const LoadBalancer::Shard& shard, size_t target, auto placement) {
         return movable_shards[shard.id] && can_move(shard.id, target, placement);

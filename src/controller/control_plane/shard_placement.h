@@ -9,9 +9,6 @@
 
 namespace vdarray {
 
-// Such a shard does not move for balance, because its next owner would start the hold again.
-bool is_taking_hold(const ShardStatus& status, const Catalog& catalog);
-
 class ShardPlacement {
 public:
     ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers);

@@ -17,23 +17,6 @@ bool has_uploaded_every_strip(const DriveStatus& drive) {
     return drive.is_responding && disk.is_reconciled && disk.absent_object_count == 0 && disk.lost_strip_count == 0;
 }
 
-// Drives do not copy a strip that is no longer live, but an older root copy can still need it.
-Task<> wait_until_roots_are_copied(const std::function<Task<ArrayStatus>()>& get_status) {
-    std::map<ShardId, std::pair<Epoch, uint64_t>> required_versions;
-    for (;; co_await sleep_for(kPollInterval)) {
-        const ArrayStatus status = co_await get_status();
-        size_t copied_count = 0;
-        for (const ShardStatus& shard : status.shards) {
-            if (shard.redundancy.root_revision == 0) continue;
-            const auto required =
-                required_versions.try_emplace(shard.shard, shard.epoch, shard.redundancy.root_revision).first;
-            copied_count += std::pair(shard.epoch, shard.redundancy.copied_root_revision) >= required->second &&
-                            !shard.redundancy.is_root_copy_absent;
-        }
-        if (copied_count == status.shards.size()) co_return;
-    }
-}
-
 Task<> watch_array(Runtime runtime, ArrayId array_id, std::vector<ArrayId>& running_ids) {
     while (true) {
         const ArrayActivity activity = co_await probe_array_activity(runtime, array_id);
@@ -45,7 +28,8 @@ Task<> watch_array(Runtime runtime, ArrayId array_id, std::vector<ArrayId>& runn
 
 }  // namespace
 
-Task<> release_source_when_copied(CatalogService& catalog, std::function<Task<ArrayStatus>()> get_status) {
+Task<> release_source_when_copied(CatalogService& catalog, RestorePointPublisher& restore_points,
+                                  std::function<Task<ArrayStatus>()> get_status) {
     const CatalogUpdate update = [](Catalog& updated) {
         updated.restore.needed_source_ids.clear();
         return Status();
@@ -56,7 +40,8 @@ Task<> release_source_when_copied(CatalogService& catalog, std::function<Task<Ar
         if (!std::ranges::all_of(status.drives, has_uploaded_every_strip) &&
             is_rule_enabled(Rule::kSourceNeededUntilCopied))
             continue;
-        if (is_rule_enabled(Rule::kSourceNeededUntilCopied)) co_await wait_until_roots_are_copied(get_status);
+        // Drives do not copy a strip that is no longer live, but an older restore point or root copy can still need it.
+        if (is_rule_enabled(Rule::kSourceNeededUntilCopied)) co_await restore_points.request_restore_point();
         if ((co_await catalog.update(update)).ok()) spdlog::info("the source of the restore is no longer needed");
     }
 }

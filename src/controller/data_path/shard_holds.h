@@ -1,14 +1,13 @@
-// One shard's part of the holds in the catalog. See docs/recovery.md.
+// One shard's part of the holds in the catalog. See docs/restore-points.md.
 //
-// Invariant: a held root is a committed one, and its segments are protected from the moment it is chosen. A segment is
-// deleted only after a committed root omits it, so no deletion that this or an earlier owner has started can affect a
-// held root. A hold counts once a later root records it, which binds every successor.
+// Invariant: a held checkpoint is a committed one, and its segments are protected from the moment it is captured. A
+// segment is deleted only after a committed root omits it, so no deletion that this or an earlier owner has started can
+// affect it. A hold counts once a later root records it, which binds every successor.
 #pragma once
 
 #include "controller/array_status.h"
-#include "controller/data_path/unlisted_holds.h"
+#include "controller/data_path/discovered_roots.h"
 #include "controller/volume_service.h"
-#include "log/shard_log.h"
 
 namespace vdarray {
 
@@ -16,40 +15,29 @@ class ShardHolds {
 public:
     // The references outlive this object.
     struct Options {
-        Runtime runtime;
+        const StoredRootReader& reader;
         ShardLog& log;
         Store& store;
-        ShardAddress address;
-        BackgroundThread background_thread;
         uint32_t shard_count = 0;
     };
 
     explicit ShardHolds(const Options& options);
 
-    // Takes the pending holds of `catalog`, and drops those that it has released.
+    // Loads the active holds of `catalog`, and drops those that it has released.
     void apply_catalog(const Catalog& catalog);
+    bool is_hold_pending(HoldId id) const { return entries_.contains(id) && entries_.at(id).is_pending; }
+    // These two must be cancelled before the hold stops being pending.
+    // Verifies the objects of `root`, and makes it the hold's root. Gives HeldRoot::is_partial, or an error if the
+    // bucket has lost an object, after which the hold needs a new marker.
+    Task<Result<bool>> take_hold(HoldId id, RestorePointId restore_point_id, Root root);
+    // Gives true if a new listing has every strip of the hold. Requires that take_hold has succeeded.
+    Task<bool> audit_pending_hold(HoldId id);
     // Precedes each deletion of segments.
-    Task<> find_unlisted_holds() { return unlisted_holds_.find_holds(); }
+    Task<> find_unlisted_holds() { return unlisted_holds_.find_roots(); }
     bool is_segment_held(const SegmentId& segment) const;
     ShardHoldStatus get_status() const;
 
 private:
-    struct Entry {
-        explicit Entry(Executor& executor) : tasks(executor) {}
-
-        std::optional<SegmentId> max_id;  // See HeldSegments. Absent until the root is chosen.
-        // Ascending. While it is absent, every segment up to `max_id` is protected.
-        std::optional<std::vector<ListedSegment>> segments;
-        HeldRoot held_root;  // Set with `segments`.
-        bool is_active = false;
-        bool is_damaged = false;
-        bool may_collide = false;  // The bucket can have another hold with this id, which UnlistedHolds must keep.
-        std::optional<bool> has_all_roots;  // In the last listing of a pending hold's prefix.
-        // This owner has compared the hold's objects with the bucket after every shard had uploaded its root.
-        bool is_audited = false;
-        TaskScope tasks;
-    };
-
     // The progress of reading the objects of a pending hold.
     struct ObjectCheck {
         HoldId hold_id = kNoHold;
@@ -58,8 +46,23 @@ private:
         std::vector<SegmentId> invalid_ids;
     };
 
-    Task<bool> is_hold_id_used(HoldId id) const;
-    Task<> take_hold(HoldId id, Entry& entry);
+    struct Entry {
+        explicit Entry(Executor& executor) : tasks(executor) {}
+
+        std::optional<SegmentId> max_id;  // See RootSegments. Absent until the root is chosen.
+        // Ascending. While it is absent, every segment up to `max_id` is protected.
+        std::optional<std::vector<ListedSegment>> segments;
+        std::optional<RestorePointId> taken_id;  // Of `segments`, if this owner has taken the hold.
+        std::optional<StoredRootKey> root_key;   // Set once the hold is active and `segments` is loaded.
+        ObjectCheck check;
+        bool is_pending = false;
+        bool is_active = false;
+        bool is_damaged = false;
+        // This owner has compared the hold's objects with the bucket after every shard had taken it.
+        bool is_audited = false;
+        TaskScope tasks;
+    };
+
     // Fails while a strip of `root` that is not lost is absent or damaged in the bucket. Otherwise gives
     // true if a segment or a part of the block map is lost.
     Task<Result<bool>> check_strips(Root root, ObjectCheck& check) const;
@@ -69,24 +72,25 @@ private:
     Task<> verify_unread_segments(ObjectCheck& check) const;
     // Makes the drives verify and repair these segments now.
     void report_segments(std::vector<SegmentId> segments) const;
-    Task<> recover_hold(HoldId id, Entry& entry);
-    Task<> load_hold(HeldRoot held_root, Entry& entry);
-    Task<> request_final_audit(Entry& entry);
+    void activate_hold(HoldId id, const Hold& hold, Entry& entry);
+    Task<> recover_hold(HoldId id, std::optional<RestorePointKey> manifest_key, Entry& entry);
+    Task<> load_hold(StoredRootKey key, Entry& entry);
+    void start_audits(const StoredRootKey& key, Entry& entry);
     Task<> run_audits();
     Task<Status> audit_holds();
-    Task<Status> check_held_roots(HeldRoot held_root) const;
-    Task<Result<Root>> read_held_root(const HeldRoot& held_root) const;
-    Task<HeldSegments> read_held_segments(HeldRoot held_root) const;
-    // With `omits_lost_runs`, gives the segments that a restore uses: those above the newest lost footer.
-    Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state, bool omits_lost_runs = false) const;
+    Task<Status> check_held_roots(StoredRootKey key) const;
+    Task<Result<std::vector<StoredRootKey>>> list_held_roots() const;
     Task<Result<bool>> has_lost_sectors(Bytes manifest_state) const;
     Task<Result<std::vector<ListedSegment>>> list_whole_segments() const;
 
     Options options_;
+    const Runtime& runtime_;
+    const ShardAddress& address_;
+    const BackgroundThread& background_thread_;
     std::map<HoldId, Entry> entries_;
     bool has_volume_with_lost_map_ = false;  // See Lineage::lost_map_volume_limit.
     bool is_audit_requested_ = false;
-    UnlistedHolds unlisted_holds_;
+    DiscoveredRoots unlisted_holds_;  // Those that the bucket has and the catalog lacks.
     TaskScope audits_;
 };
 

@@ -72,6 +72,11 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
             compute_window_size(options.config, *catalog_, options.batcher.get_drives()), kRootBackupDelay},
            std::move(shard), *this),
       failed_reads_(executor_),
+      marker_gate_(executor_,
+                   [this](const PieceId& id, IoResult result) {
+                       if (id.is_mutation) return report_mutation_result(id, std::move(result));
+                       listener_.on_piece_result(id, std::move(result));
+                   }),
       tasks_(executor_) {
     last_appended_sequence_ = log_.get_queue().get_commit_sequence();
     const Root& root = log_.get_root();
@@ -92,9 +97,10 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .last_recovered_sequence = log_.get_last_recovered_sequence(),
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
          .map_cache_size = limits.map_cache_size / catalog_->shard_count});
-    holds_.emplace(ShardHolds::Options{options.runtime, log_, *store_, address,
-                                       options.background_threads[root.shard % options.background_threads.size()],
-                                       catalog_->shard_count});
+    stored_roots_.emplace(options.runtime, address,
+                          options.background_threads[root.shard % options.background_threads.size()]);
+    holds_.emplace(ShardHolds::Options{*stored_roots_, log_, *store_, catalog_->shard_count});
+    markers_.emplace(ShardMarkers::Options{*stored_roots_, log_, *store_, marker_gate_, *holds_});
     apply_catalog();
     tasks_.spawn(deliver_early_results());
 }
@@ -106,12 +112,15 @@ Task<Result<Checkpoint>> ShardOwner::read_copied_checkpoint() { return log_.get_
 Task<> ShardOwner::find_holds() {
     TaskScope scope(executor_);
     Future<Unit> search = start_task(scope, holds_->find_unlisted_holds());
+    Future<Unit> restore_point_search = start_task(scope, markers_->find_restore_points());
     co_await log_.get_backup().wait_until_no_foreign_copy();
     co_await search;
+    co_await restore_point_search;
 }
 
 void ShardOwner::apply_catalog() {
     catalog_changed_.notify_all();
+    markers_->apply_catalog(*catalog_);
     holds_->apply_catalog(*catalog_);
     if (catalog_->restore.needed_source_ids.empty()) store_->forget_restore_sources();
 }
@@ -262,7 +271,8 @@ void ShardOwner::on_commit(Record record) {
     crossing_writes_.add_record(header);
     store_->apply(std::move(record));
     admit_waiting_pieces();
-    report_mutation_result(
+    marker_gate_.pass_result(
+        header.sequence,
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
 
@@ -301,7 +311,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     }
     read_arrival_times_.erase(arrival);
     if (!access_.is_request_allowed(*catalog_, request)) result = {.status = IoStatus::kNoVolume};
-    listener_.on_piece_result(piece.id, std::move(result));
+    marker_gate_.pass_result(log_.get_queue().get_commit_sequence(), piece.id, std::move(result));
 }
 
 // Runs within the executor's iteration. After a failover a host's whole backlog needs a proof, and one window of

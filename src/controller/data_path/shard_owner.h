@@ -8,7 +8,7 @@
 #include "controller/data_path/confirmation_queue.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
-#include "controller/data_path/shard_holds.h"
+#include "controller/data_path/shard_markers.h"
 #include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
 #include "log/shard_log.h"
@@ -53,6 +53,9 @@ public:
     void set_pool_space(const PoolSpace& space) { store_->set_pool_space(space); }
     // Called when Options::catalog has changed.
     void apply_catalog();
+    MarkerReport serve_marker_request(const MarkerRequest& request) {
+        return markers_->serve_request(request, last_appended_sequence_);
+    }
     ShardStatus get_status() const;
 
 private:
@@ -69,6 +72,7 @@ private:
     Task<> confirm_epoch() override;
     bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
     bool is_segment_held(const SegmentId& segment) const override { return holds_->is_segment_held(segment); }
+    bool is_segment_retained(const SegmentId& segment) const override { return markers_->is_segment_retained(segment); }
 
     // Between 0 and 1. The routers' schedulers apply it as a rate limit. At 1, nothing is admitted.
     double get_backpressure() const;
@@ -125,7 +129,10 @@ private:
     ShardLog log_;
     std::unique_ptr<Store> store_;
     FailedReads failed_reads_;
+    MarkerGate marker_gate_;
+    std::optional<StoredRootReader> stored_roots_;
     std::optional<ShardHolds> holds_;
+    std::optional<ShardMarkers> markers_;
     TaskScope tasks_;
 };
 

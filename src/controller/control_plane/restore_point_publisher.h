@@ -1,0 +1,60 @@
+// Decides when the array needs a new restore point, uploads its manifest, and deletes the earlier ones.
+#pragma once
+
+#include "controller/control_plane/marker_service.h"
+
+namespace vdarray {
+
+// Exists during one view that this controller leads.
+class RestorePointPublisher {
+public:
+    // The references outlive this object.
+    struct Options {
+        Runtime runtime;
+        const Config& config;
+        CatalogService& catalog;
+        MarkerService& markers;
+        std::function<std::vector<DriveStatus>()> get_drive_statuses;
+    };
+
+    explicit RestorePointPublisher(const Options& options);
+
+    // Returns once a restore point is published whose instant follows this call.
+    Task<> request_restore_point();
+    // True while the bucket is known or suspected to lack a valid manifest of the last restore point.
+    bool is_manifest_absent() const { return manifest_state_ != ManifestState::kValid || is_check_requested(); }
+    // The manifests that a fork of the array has uploaded.
+    const std::vector<RestorePointKey>& get_foreign_keys() const { return foreign_keys_; }
+
+private:
+    enum class ManifestState : uint8_t { kUnchecked, kValid, kAbsent, kLost };
+
+    ShardLog& get_catalog_log() const { return *options_.catalog.get_log(); }
+    bool is_check_requested() const;
+    Task<> run_publications();
+    bool is_restore_point_due(std::span<const MarkerReport> reports);
+    bool has_catalog_changed();
+    Task<> publish_restore_point();
+    Task<> run_checks();
+    Task<Status> check_manifests(bool reads_manifest);
+    bool is_own_manifest(const RestorePointKey& key) const;
+    Task<> wait_until_strips_are_uploaded() const;
+    Task<> delete_manifests(std::vector<RestorePointKey> keys) const;
+
+    Options options_;
+    std::optional<RestorePointKey> published_key_;  // The last one of this view.
+    std::vector<ShardPosition> published_positions_;
+    CatalogSnapshot published_catalog_;  // Or a later one with the same contents.
+    CatalogSnapshot changed_catalog_;    // The last one whose contents were found to differ.
+    ManifestState manifest_state_ = ManifestState::kUnchecked;
+    uint64_t checked_request_count_ = 0;  // See RootBackup::get_verification_request_count.
+    std::vector<RestorePointKey> foreign_keys_;
+    uint64_t request_number_ = 0;
+    uint64_t completed_request_number_ = 0;
+    Condition published_;
+    prometheus::Counter& published_count_;
+    TaskScope deletions_;  // At most one task.
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

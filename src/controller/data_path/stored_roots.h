@@ -1,0 +1,38 @@
+// Reads one shard's roots, and the lists of their segments, from the manifests and root copies in the bucket.
+#pragma once
+
+#include <variant>
+
+#include "format/restore_point_manifest.h"
+#include "store/store.h"
+
+namespace vdarray {
+
+// A root copy is that of a hold of format version 2 or 3.
+using StoredRootKey = std::variant<RestorePointKey, RootCopyKey>;
+
+inline HoldId get_hold_id(const StoredRootKey& key) {
+    return std::visit([](const auto& value) { return value.hold_id; }, key);
+}
+
+// What is known of the segments of a root.
+struct RootSegments {
+    SegmentId max_id;                             // No segment of the root is above it.
+    Result<std::vector<ListedSegment>> segments;  // Ascending.
+};
+
+// No segment of `root` is above the result.
+SegmentId get_max_segment_id(const Root& root);
+
+struct StoredRootReader {
+    Task<Result<Root>> read_root(StoredRootKey key) const;
+    Task<RootSegments> read_root_segments(StoredRootKey key) const;
+    // With `omits_lost_runs`, gives the segments that a restore uses: those above the newest lost footer.
+    Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state, bool omits_lost_runs = false) const;
+
+    Runtime runtime;
+    ShardAddress address;
+    BackgroundThread background_thread;
+};
+
+}  // namespace vdarray
