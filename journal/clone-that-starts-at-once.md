@@ -22,3 +22,5 @@
   `OldLogTest.CloneIsRefusedHoweverSoonItStarts`. A paused original looks stopped: `CloneOfAPausedArrayIsNotRefused`
   expects that failure.
 - **Expected failure.** `CloneTokenTest.ExpectedFailureCloneOfAStoppedArrayIsRefused`, for a stopped original.
+
+Release 0.6 [addresses the remaining case](disk-identity.md).

@@ -10,3 +10,5 @@
 - **Test.** `CloneTokenTest.DuplicateControllerIsNotReportedAsAClone`.
 - **Expected failure.** `CloneTokenTest.ExpectedFailureDuplicateControllerOnOtherCatalogDrivesIsNotReportedAsAClone` shows the limit. No fix has been
   tried.
+
+Release 0.6 [addresses the remaining case](drive-checks-without-inference.md).

@@ -19,3 +19,5 @@ the log device, at the file's address, can stand for its member and is adopted.
 `tests/reproductions/upgrade/replaced_drive_displaces_successor.py`.
 
 **Failed attempts:** The first fix adopted every formatted drive of that drive group, which included a replaced drive's old VM.
+
+Release 0.6 [addresses the remaining case](disk-identity.md).

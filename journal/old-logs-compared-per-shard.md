@@ -12,3 +12,5 @@
   devices are then refused.
 - **Rejected.** A "refused" flag in the catalog would lock the current devices out, and could be reverted with drive group 0.
 - **Tests.** `OldLogTest`, `old_logs_served_before_refusal.py`, and the three `refused_old_group_*.py`.
+
+Release 0.6 [addresses the remaining case](disk-identity.md).

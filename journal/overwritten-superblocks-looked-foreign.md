@@ -7,3 +7,5 @@
 - **Cost.** A former log device on which another program has written only the first 8 KiB, without a partition table, is taken for
   a damaged log, as in drive group 0.
 - **Test.** `LogRecoveryTest.OverwrittenSuperblocksAreRebuiltOnADeviceWithoutTheCatalog`.
+
+Release 0.6 [addresses the remaining case](drive-checks-without-inference.md).

@@ -13,3 +13,5 @@
 - **Limit.** A watermark is up to about 2 s behind.
 - **Cost.** The watermarks are part of format version 3. A refused drive group is offline until its current devices return or the operator forces it.
 - **Tests.** `OldLogTest.PartlyRevertedDriveGroupIsRefusedOnlyUntilItsCurrentDevicesReturn`, `partly_reverted_group_loses_writes.py`.
+
+Release 0.6 [addresses the remaining case](disk-identity.md).

@@ -11,3 +11,5 @@
 - **Test.** `test_replacement_that_restarts_between_two_polls_is_recognized`.
 - **Expected failure.** `test_replacement_is_recognized_if_it_and_the_controllers_restart_between_two_polls`, for a drive that the controller had
   never seen.
+
+Release 0.6 [addresses the remaining case](drive-checks-without-inference.md).

@@ -1,4 +1,4 @@
-// The contents of the object at get_token_key(). See docs/formats/strips.md.
+// The contents of the object at get_token_key(). See docs/formats/roots.md.
 #pragma once
 
 #include "common/codec.h"
