@@ -20,3 +20,9 @@ the other it runs, writes those two, and is then cut off from the bucket and fro
 same times. A higher count only moves the pair, and takes more running sources for stopped, which is the worse error.
 Seed 6678 of `e4128fc` is this case: controller 0's token is written 1.3 s and 2.9 s after every node was destroyed.
 `TwoLateTokenUploadsMakeAStoppedSourceLookRunning` shows it as an expected failure.
+
+## Waiting for the renewals to end
+
+Counting renewals was the wrong question: late uploads end, and renewals do not. A restore that would refuse now repeats the probe for 15 s, and
+continues after the first one that finds the source stopped. That probe is the same evidence as the repetition of the command gave.
+The refusal of a running source takes 15 to 20 s in place of 4 s. The test is `TwoLateTokenUploadsDoNotMakeAStoppedSourceLookRunning`.

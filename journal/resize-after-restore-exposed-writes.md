@@ -14,6 +14,14 @@
 - **Fix.** The restore reads that block, and extends the volume to its last nonzero sector. Rounding up without the read was rejected, because it
   would change the size of volumes that never grew.
 - **Cost.** One ranged GET for each such volume.
-- **Limit.** Sectors that the bucket has lost extend nothing, and reads of them fail. If their objects are put back after a restore with
-  `--accept-data-loss`, a resize can expose them.
 - **Test.** The second and third cases of the same test fail without the fix. The fourth checks that data below the old end changes no size.
+
+## A lost last block
+
+- **Symptom.** A block that the bucket had lost extended nothing. If its objects were put back after a restore with `--accept-data-loss`, a resize
+  exposed its sectors.
+- **Fix.** The volume is extended to the end of a block that cannot be read. A restore from a manifest needs none of this, because its catalog has
+  every size that its shards need.
+- **Limit.** With `--newest-shards --accept-data-loss`, lost pages of the block map still extend nothing. If they are put back, a resize shows that
+  volume's own acknowledged writes.
+- **Test.** `test_a_resize_adds_zeros_after_the_lost_last_block_is_put_back`.

@@ -7,3 +7,9 @@
 - **Fix.** The catalog's holds also match by name and creation time.
 - **Cost.** A clone that was made while the hold was pending has the same name and time, so its hold matches too. It already did by id.
 - **Test.** `restore_of_copy_ignores_renumbered_hold.py`.
+
+## A fork during a pending hold
+
+Both forks complete the hold under one name and time, each with its own writes. [Timelines](timelines.md) replace the match by name: a
+qualified name is refused if any state that lists the hold is on another fork than its manifest. `ForkTest.HoldThatWasPendingAtTheForkNeedsATimeline`
+makes both manifests, and also checks a bucket that has only the fork's.

@@ -16,3 +16,11 @@ in an array that never started. The fix does not repair an array that 0.2.0 has 
 **Test:** `tests/reproductions/upgrade/upgrade_infers_wrong_drive_count.py`.
 
 **Failed attempts:** None.
+
+## An array that 0.2.0 has already converted
+
+It cannot be repaired in place: the affected shards have served from empty roots since then, so their old and new writes are two histories of one
+volume. Only 0.2.0 creates that state. The evidence that remains is a strip with a segment id of format 1 under a drive beyond the recorded count.
+`array verify --bucket-only` and `array restore` now look for one, and fail with the shard's number; `--accept-data-loss` continues. That takes one
+listing, and one more per shard after an expansion. Writes that were never flushed leave no such strip, and the running array makes no such check.
+`RestoreRefusesAnArrayWhoseUpgradeRecordedTooFewDriveGroups` plants the strip; 0.2.0 itself was not run.

@@ -9,9 +9,16 @@
 namespace vdarray {
 namespace {
 
-std::string format_array_id(ArrayId array_id) { return fmt::format("{:016x}", array_id); }
+constexpr std::string_view kSeparateInstantsWarning =
+    "volumes of different shards do not share an instant, so a database that spans them can be inconsistent";
+
+std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
 
 Json describe_hold(const RestorePoint& point) { return point.hold ? Json(point.hold->get_qualified_name()) : Json(); }
+
+Json describe_instant(const RestorePoint& point) {
+    return point.instant_ms ? Json(format_unix_time(*point.instant_ms)) : Json();
+}
 
 Json describe_volumes(const RestorePoint& point) {
     Json volumes = Json::array();
@@ -32,6 +39,11 @@ void print_volumes(const RestorePoint& point) {
         table.push_back({volume.at("name"), format_cell(volume.at("restore_point")), volume.at("data")});
     }
     print_table(table);
+    if (point.instant_ms) {
+        fmt::print("\nAll volumes are from one instant, {}.\n", format_unix_time(*point.instant_ms));
+    } else {
+        fmt::print("\nNote that {}.\n", kSeparateInstantsWarning);
+    }
 }
 
 Json describe_restored_array(const RestoredArray& array) {
@@ -39,10 +51,12 @@ Json describe_restored_array(const RestoredArray& array) {
     for (const InspectedShard& shard : array.source.shards) {
         shards.push_back({{"shard", shard.root.shard}, {"sequence", shard.root.checkpoint.flushed_sequence}});
     }
-    return {{"array_id", format_array_id(array.catalog.array_id)},
-            {"source_array_id", format_array_id(array.catalog.restore.source_id)},
+    return {{"array_id", format_id(array.catalog.array_id)},
+            {"source_array_id", format_id(array.catalog.restore.source_id)},
             {"source_bucket", array.source.bucket},
             {"hold", describe_hold(array.source)},
+            {"timeline_id", format_id(array.source.timeline_id)},
+            {"instant", describe_instant(array.source)},
             {"is_drill", array.catalog.restore.is_drill},
             {"is_source_running", array.is_source_running},
             {"missing_strip_count", array.source.count_missing_strips()},
@@ -55,9 +69,15 @@ void print_restored_array(const RestoredArray& array) {
     print_volumes(array.source);
     fmt::print("\nRestored array {:016x} as the new array {:016x}. Start the controllers.\n", restore.source_id,
                array.catalog.array_id);
+    const std::string newest_state = array.source.instant_ms ? "the newest restore point" : "each shard's newest root";
     fmt::print("The data is that of {} in the bucket of [{}].\n",
-               array.source.hold ? "hold " + array.source.hold->get_qualified_name() : "the newest restore point",
+               array.source.hold ? "hold " + array.source.hold->get_qualified_name() : newest_state,
                array.source.bucket);
+    if (array.source.has_later_shards) {
+        fmt::print(
+            "Some shards have later writes. To get them, although the volumes then do not share an instant,\n"
+            "repeat this command with --newest-shards before you start the controllers.\n");
+    }
     if (!restore.needed_source_ids.empty()) {
         fmt::print(
             "Keep the objects of array {:016x} until `vdarray status` says that the source is no longer needed.\n",
@@ -77,12 +97,12 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     RETURN_IF_ERROR(config.status());
     const Result<RestoredArray> array = run_restore_array(*config, options);
     RETURN_IF_ERROR(array.status());
-    if (const Status status = array->source.check_is_newest(); !status.ok())
-        fmt::print(stderr, "warning: {}\n", get_message(status));
+    if (!array->source.omission.ok()) fmt::print(stderr, "warning: {}\n", get_message(array->source.omission));
+    if (is_json && !array->source.instant_ms) fmt::print(stderr, "warning: {}\n", kSeparateInstantsWarning);
     const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
         return shard.root.checkpoint.catalog_version > array->source.catalog.version;
     };
-    if (array->source.is_catalog_copy_absent || std::ranges::any_of(array->source.shards, is_newer_than_catalog)) {
+    if (!array->source.instant_ms && std::ranges::any_of(array->source.shards, is_newer_than_catalog)) {
         fmt::print(stderr,
                    "warning: the bucket lacks the source's last catalog, so its last new volumes, sizes and grants can "
                    "be missing\n");
@@ -91,7 +111,7 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
         if (!shard.is_root_copy_absent) continue;
         fmt::print(stderr,
                    "warning: the bucket lacks the root copy of shard {}, whose volumes are restored from the last "
-                   "hold, as of {}\n",
+                   "restore point or hold, as of {}\n",
                    shard.root.shard, format_unix_time(shard.root.checkpoint.restore_point_ms));
     }
     is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array))) : print_restored_array(*array);
@@ -103,7 +123,7 @@ Status check_is_whole(const RestorePoint& point) {
         return make_error(StatusCode::kDataLoss, "volumes of array {:016x} with missing data: {}",
                           point.catalog.array_id, fmt::join(names, ", "));
     }
-    RETURN_IF_ERROR(point.check_is_newest());
+    RETURN_IF_ERROR(point.omission);
     if (point.count_missing_strips() == 0) return {};
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks {} strip(s) but no data; volumes with missing redundancy: {}",
@@ -125,11 +145,13 @@ Json describe_verification(const RestorePoint& point) {
     for (const InspectedShard& shard : point.shards) segment_count += shard.segment_count;
     Json source_ids = Json::array();
     for (const ArrayId array_id : point.list_array_ids()) {
-        if (array_id != point.catalog.array_id) source_ids.push_back(format_array_id(array_id));
+        if (array_id != point.catalog.array_id) source_ids.push_back(format_id(array_id));
     }
-    return {{"array_id", format_array_id(point.catalog.array_id)},
+    return {{"array_id", format_id(point.catalog.array_id)},
             {"bucket", point.bucket},
             {"hold", describe_hold(point)},
+            {"timeline_id", format_id(point.timeline_id)},
+            {"instant", describe_instant(point)},
             {"segment_count", segment_count},
             {"missing_strip_count", point.count_missing_strips()},
             {"needed_source_ids", source_ids},
@@ -141,6 +163,7 @@ void print_verification(const RestorePoint& point) {
     print_table({{"Array", result.at("array_id")},
                  {"Bucket", fmt::format("[{}]", point.bucket)},
                  {"Hold", format_cell(result.at("hold"))},
+                 {"Timeline", result.at("timeline_id")},
                  {"Live segments", format_cell(result.at("segment_count"))},
                  {"Missing strips", format_cell(result.at("missing_strip_count"))},
                  {"Needs the objects of", format_cell(result.at("needed_source_ids"))}});
@@ -166,6 +189,24 @@ std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
     command.add_option("--bucket", selection->bucket, "Search only the bucket of this table of the configuration file")
         ->type_name("TABLE")
         ->check(CLI::IsMember({"object_store", "restore_source"}));
+    const auto parse_timeline_id = [selection](const std::string& text) {
+        if (absl::SimpleHexAtoi(text, &selection->timeline_id.emplace())) return;
+        throw CLI::ValidationError(fmt::format(
+            "timeline id {:?} is not valid; use the 16 hexadecimal digits that the command lists without --timeline",
+            text));
+    };
+    command
+        .add_option_function<std::string>("--timeline", parse_timeline_id,
+                                          "Needed if the bucket holds forks of the array")
+        ->type_name("ID");
+    command
+        .add_flag("--newest-shards", selection->uses_newest_shards,
+                  "Use each shard's newest state; the volumes then do not share an instant")
+        ->excludes("--hold");
+    command
+        .add_flag("--newest-complete", selection->skips_incomplete_points,
+                  "Use the newest restore point that lacks no data, however old")
+        ->excludes("--hold", "--newest-shards");
     return selection;
 }
 
@@ -187,7 +228,7 @@ Status verify_bucket(const std::string& config_path, const ArraySelection& selec
 void add_restore_command(CLI::App& group) {
     CLI::App& command =
         *group.add_subcommand("restore", "Format blank drives as a new array with the volumes of one in a bucket");
-    command.footer("The source is only read. Writes that it had not flushed are not restored.");
+    command.footer("The source is only read. Writes after its newest restore point are not restored.");
     const auto config_path = std::make_shared<std::string>();
     add_config_option(command, *config_path);
     const auto selection = add_selection_options(command);

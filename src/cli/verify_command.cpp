@@ -67,7 +67,8 @@ void add_verify_command(CLI::App& group) {
     const auto is_bucket_only =
         add_flag(command, "--bucket-only", "Check a restore point in the bucket, without any node and without repairs");
     const auto selection = add_selection_options(command);
-    for (const char* name : {"--array-id", "--hold", "--bucket"}) command.get_option(name)->needs("--bucket-only");
+    for (const char* name : {"--array-id", "--hold", "--bucket", "--timeline", "--newest-shards", "--newest-complete"})
+        command.get_option(name)->needs("--bucket-only");
     const auto target = std::make_shared<ArrayTarget>();
     add_target_options(command, *target);
     command.get_option("--endpoint")->excludes("--bucket-only");

@@ -39,12 +39,12 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
 Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
     bool is_served = false;
     ChannelHandler handler;
-    std::set<std::string> answered_names;
+    std::set<const DriveNodeConfig*> answered_drives;
     std::vector<std::unique_ptr<ChannelClient>> clients;
     for (const DriveNodeConfig& drive : source.drives) {
         const auto record_answer = [&](ArrayId array_id) {
             is_served |= array_id == source.array_id;
-            answered_names.insert(drive.name);
+            answered_drives.insert(&drive);
         };
         clients.push_back(make_channel_client(
             runtime,
@@ -52,7 +52,7 @@ Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
             handler));
     }
     const Instant deadline = runtime.executor.get_time() + kDriveProbeTimeout;
-    while (!is_served && answered_names.size() < clients.size() && runtime.executor.get_time() < deadline)
+    while (!is_served && answered_drives.size() < clients.size() && runtime.executor.get_time() < deadline)
         co_await sleep_for(10ms);
     co_return is_served;
 }
@@ -69,9 +69,10 @@ Task<ArrayActivity> probe_source(Runtime runtime, const ArraySummary& source, bo
     co_return activity;
 }
 
-size_t count_held_roots(const ArraySummary& array) {
-    const auto entry = array.holds.find(array.selected_hold_id);
-    return entry != array.holds.end() && entry->second.has_catalog ? entry->second.root_count : 0;
+bool has_selected_state(const ArraySummary& array) { return array.selected.catalog_state.has_value(); }
+
+size_t count_lost_roots(const RestorePoint& point) {
+    return std::ranges::count_if(point.shards, &InspectedShard::is_root_lost);
 }
 
 std::string describe_holds(const ArraySummary& source) {
@@ -109,16 +110,20 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
             fmt::join(source_ids, ", "));
     }
     advice += describe_holds(source);
+    const auto is_manifest = [](const StoredState& state) { return state.point_id.has_value(); };
+    if (!point.hold && source.selected.earlier_manifests.empty() &&
+        std::ranges::count_if(source.states.valid, is_manifest) > 1)
+        advice += "--newest-complete selects the newest restore point that lacks no data, however old.\n";
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks data of these volumes: {}\n{}Put the missing objects back, or add "
                       "--accept-data-loss, after which reads of the lost ranges fail.",
                       source.array_id, fmt::join(names, ", "), advice);
 }
 
-Status check_damaged_holds(const ArraySummary& source, const RestorePoint& point) {
-    const Status status = point.check_is_newest();
+Status check_omission(const ArraySummary& source, const RestorePoint& point) {
+    const Status& status = point.omission;
     if (status.ok()) return {};
-    return make_error(status.code(), "{}\n{}Put a valid object back, or add --accept-data-loss to restore older data.",
+    return make_error(status.code(), "{}\n{}To restore the remaining, older data, add --accept-data-loss.",
                       get_message(status), describe_holds(source));
 }
 
@@ -191,7 +196,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
                              "the bucket holds several arrays; choose one with --array-id:\n{}",
                              describe_arrays(*arrays));
     }
-    ArraySummary source = *std::ranges::max_element(*arrays, {}, count_held_roots);
+    ArraySummary source = *std::ranges::max_element(*arrays, {}, has_selected_state);
     if (options.source.array_id && !options.is_drill) source = co_await search_conflicting_arrays(runtime, source);
     options.source.array_id = source.array_id;
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
@@ -209,11 +214,17 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     if (is_source_running) CO_RETURN_IF_ERROR(check_running_source(source, options));
     // A drill's source can delete what it no longer holds, so only a bucket with the hold counts.
     const bool is_drill = options.is_drill;
-    const bool uses_both_buckets = !is_drill || std::ranges::count_if(*arrays, count_held_roots) > 1;
-    Result<RestorePoint> point = co_await inspect_restore_point(
-        runtime, config, source,
-        {.uses_both_buckets = uses_both_buckets, .replaces_absent_root_copies = true, .extends_volumes = true});
+    const bool uses_both_buckets =
+        !is_drill || (source.selected.hold && std::ranges::count_if(*arrays, has_selected_state) > 1);
+    const InspectionOptions inspection{.uses_both_buckets = uses_both_buckets, .extends_volumes = true};
+    Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, inspection);
     CO_RETURN_IF_ERROR(point.status());
+    // A hold of format version 2 or 3 has an object for each shard, and the other bucket can have more of them.
+    if (arrays->back().bucket != source.bucket && has_selected_state(arrays->back()) && count_lost_roots(*point) > 0) {
+        Result<RestorePoint> other_point = co_await inspect_restore_point(runtime, config, arrays->back(), inspection);
+        CO_RETURN_IF_ERROR(other_point.status());
+        if (count_lost_roots(*other_point) < count_lost_roots(*point)) point = std::move(other_point);
+    }
     if (const size_t drive_count = point->catalog.topology.drives.size(); drive_count > config.drives.size()) {
         co_return make_error(StatusCode::kFailedPrecondition,
                              "array {:016x} did not have {} drives; list {} in the configuration file", source.array_id,
@@ -221,7 +232,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     }
     if (!options.accepts_data_loss) {
         CO_RETURN_IF_ERROR(check_missing_data(source, *point));
-        CO_RETURN_IF_ERROR(check_damaged_holds(source, *point));
+        CO_RETURN_IF_ERROR(check_omission(source, *point));
     }
     const Result<Lineage> lineage = make_lineage(*point, formatter);
     CO_RETURN_IF_ERROR(lineage.status());

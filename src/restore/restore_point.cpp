@@ -1,9 +1,13 @@
 #include "restore/restore_point.h"
 
+#include <ranges>
+
 #include "common/names.h"
-#include "io/retry.h"
-#include "log/root_copies.h"
+#include "log/restore_point_manifests.h"
 #include "restore/bucket_segments.h"
+#include "restore/shard_root_reader.h"
+#include "restore/strip_placement.h"
+#include "restore/timeline_graph.h"
 #include "segment/restore_source.h"
 #include "store/block_codec.h"
 #include "store/manifest.h"
@@ -14,41 +18,9 @@ namespace {
 
 constexpr size_t kConcurrentShardCount = 4;
 constexpr int kMaxRootChangeCount = 20;
+constexpr int kMaxManifestChangeCount = 8;
 
-// A catalog of format version 1 does not record the number of drive groups, which decides where its strips are.
-Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t drive_group_count) {
-    const std::string prefix = get_strips_prefix(array_id);
-    std::set<ShardId> checked_shards;
-    for (std::string start_after;;) {
-        const Result<ObjectListing> page = co_await retry_request(
-            runtime.random, [&] { return runtime.object_store.list_objects(prefix, start_after); });
-        CO_RETURN_IF_ERROR(page.status());
-        if (page->objects.empty()) co_return Status();
-        start_after = page->objects.front().name;
-        const std::optional<StripKey> key = parse_object_key(start_after);
-        if (!key || key->segment.has_drive_group()) continue;
-        if (key->drive / kDriveGroupSize != get_segment_drive_group(key->shard, key->segment, drive_group_count)) {
-            co_return make_error(StatusCode::kFailedPrecondition,
-                                 "array {:016x} did not have {} drives, as the bucket holds shard {} under drive index "
-                                 "{}; list as many drives as that array had",
-                                 array_id, drive_group_count * kDriveGroupSize, key->shard, key->drive);
-        }
-        // The drives of a drive group hold the same shards, so one of them is enough.
-        const bool is_new_shard = checked_shards.insert(key->shard).second;
-        start_after = get_key_after_prefix(is_new_shard ? get_shard_prefix(array_id, key->drive, key->shard)
-                                                        : get_drive_prefix(array_id, key->drive));
-    }
-}
-
-// Root copies vanish while a bucket is copied, so those of the copy can be older than the roots of its hold.
-Task<Result<Root>> select_later_root(Runtime bucket, Result<Root> root, HoldId hold_id) {
-    if (!root.ok() || hold_id == kNoHold) co_return root;
-    Result<Root> held_root = co_await read_newest_root_copy(bucket, root->array_id, hold_id, root->shard);
-    if (absl::IsNotFound(held_root.status()) || absl::IsDataLoss(held_root.status())) co_return root;
-    co_return held_root.ok() && held_root->get_version() <= root->get_version() ? root : held_root;
-}
-
-// Returns the length of the block of `entry` up to the end of its last sector that is readable and not zero.
+// Returns the length of the block of `entry` up to the end of its last sector that is not known to be zero.
 Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMerger& merger, MapEntry entry) {
     std::vector<ChunkLocation> locations{entry.location};
     if (entry.is_incomplete())
@@ -57,7 +29,7 @@ Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMer
     for (const auto& [segment_index, offset, length, strip_index] : locations) {
         const ChunkAddress address{merger.get_segments()[segment_index].id, strip_index, offset, length};
         const Status status = co_await fill_from_chunk(reader, {address, entry.keys.begin}, image);
-        if (absl::IsDataLoss(status)) break;  // Reads of the missing sectors fail.
+        if (absl::IsDataLoss(status)) co_return kBlockSize;  // The missing objects can be put back.
         CO_RETURN_IF_ERROR(status);
     }
     size_t length = image.data.size();
@@ -68,10 +40,11 @@ Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMer
 struct InspectionContext {
     Runtime runtime;
     Runtime bucket;  // Has the object store that holds the roots.
-    HoldId hold_id = kNoHold;
-    const ArraySummary& array;
+    const SelectedState& selected;
     const InspectionOptions& options;
     const RestorePoint& point;
+    // Those whose strips have all been read and are valid, also for an earlier manifest.
+    std::set<std::pair<ShardId, SegmentId>>& verified_segments;
 };
 
 // A running array deletes a segment only after it has copied a root that omits it. An absent strip therefore counts
@@ -91,7 +64,8 @@ public:
         CO_RETURN_IF_ERROR(co_await load_newest_root());
         CO_RETURN_IF_ERROR(co_await check_segments());
         CO_RETURN_IF_ERROR(co_await assess_segments());
-        if (context_.options.extends_volumes) CO_RETURN_IF_ERROR(co_await find_extended_sizes());
+        if (context_.options.extends_volumes && !context_.point.instant_ms)
+            CO_RETURN_IF_ERROR(co_await find_extended_sizes());
         add_volumes_below(result_.root.lineage.lost_map_volume_limit, result_.unreadable_volumes);
         for (const RunPointer& run : runs_) {
             for (const VolumeUsage& usage : run->footer.volumes) {
@@ -105,7 +79,7 @@ private:
     // Access to a source may have been revoked. Any strip that is needed from it then counts as missing.
     Task<Status> add_other_locations() {
         // A whole hold needs no source.
-        if (context_.hold_id != kNoHold && !context_.options.uses_both_buckets) co_return Status();
+        if (context_.selected.hold && !context_.options.uses_both_buckets) co_return Status();
         std::vector<ArrayId> array_ids(address_.lineage.source_ids.rbegin(), address_.lineage.source_ids.rend());
         std::erase(array_ids, 0);
         if (context_.options.uses_both_buckets) array_ids.push_back(address_.array_id);
@@ -121,16 +95,9 @@ private:
 
     // A shard whose root copy is missing, corrupt or from an interrupted restore has lost its whole block map.
     Task<Result<Root>> read_root() {
-        Result<Root> root =
-            co_await read_newest_root_copy(context_.bucket, address_.array_id, context_.hold_id, address_.shard);
-        const HoldId recent_hold_id = context_.array.find_recent_hold(address_.shard);
-        root = co_await select_later_root(context_.bucket, std::move(root), recent_hold_id);
-        result_.is_root_copy_absent = false;
-        if (absl::IsNotFound(root.status()) && recent_hold_id != kNoHold &&
-            context_.options.replaces_absent_root_copies) {
-            root = co_await read_newest_root_copy(context_.bucket, address_.array_id, recent_hold_id, address_.shard);
-            result_.is_root_copy_absent = root.ok();
-        }
+        Result<SelectedRoot> selected = co_await read_selected_root(context_.bucket, context_.selected, address_.shard);
+        result_.is_root_copy_absent = selected.ok() && selected->is_root_copy_absent;
+        Result<Root> root = selected.ok() ? Result<Root>(std::move(selected->root)) : selected.status();
         result_.is_root_lost = root.ok() ? root->lineage.first_epoch != address_.lineage.first_epoch
                                          : absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status());
         if (!result_.is_root_lost) co_return root;
@@ -229,12 +196,17 @@ private:
         for (const RunMerger merger(reader_, runs_); const SegmentUsage& segment : merger.get_segments()) {
             if (!checked_segments_.insert(segment.id).second) continue;
             CO_RETURN_IF_ERROR(check_drive_group(segment.id));
-            const Result<std::vector<ArrayId>> array_ids = co_await segments_.find_strips(
-                segment.id, segment.stored_bytes / kDataStripCount, context_.options.reads_data);
+            const std::pair key(address_.shard, segment.id);
+            const bool reads_data = context_.options.reads_data && !context_.verified_segments.contains(key);
+            const Result<std::vector<ArrayId>> array_ids =
+                co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, reads_data);
             CO_RETURN_IF_ERROR(array_ids.status());
             result_.array_ids.insert(array_ids->begin(), array_ids->end());
-            if (array_ids->size() < kDriveGroupSize)
+            if (array_ids->size() < kDriveGroupSize) {
                 missing_strip_counts_[segment.id] = kDriveGroupSize - array_ids->size();
+            } else if (reads_data) {
+                context_.verified_segments.insert(key);
+            }
         }
         co_return Status();
     }
@@ -359,25 +331,82 @@ void reconcile_with_catalog(RestorePoint& point) {
     }
 }
 
-}  // namespace
-
-Status RestorePoint::check_is_newest() const {
-    if (damaged_hold_ids.empty()) return {};
-    std::vector<std::string> prefixes;
-    prefixes.reserve(damaged_hold_ids.size());
-    for (const HoldId id : damaged_hold_ids) prefixes.push_back(get_roots_prefix(catalog.array_id, id));
-    return make_error(StatusCode::kDataLoss,
-                      "the newest restore point of array {:016x} is unusable, because an object under {} is corrupt",
-                      catalog.array_id, fmt::join(prefixes, ", "));
+// Returns a restore point without shards.
+Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, const SelectedState& selected) {
+    const StoredState& state = *selected.catalog_state;
+    const ArrayId array_id = state.catalog_root.array_id;
+    Result<Catalog> catalog = decode_catalog(state.catalog_root.checkpoint.state);
+    CO_RETURN_IF_ERROR(catalog.status());
+    if (selected.hold && !state.point_id) revive_kept_volumes(*catalog, state.hold_id);
+    if (catalog->topology.drives.empty()) {
+        CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array_id, config.get_drive_group_count()));
+        catalog->topology =
+            make_initial_topology(config, catalog->shard_count, config.get_drive_group_count(), get_shard_drive_group);
+    }
+    // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
+    if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
+    RestorePoint point{.catalog = *std::move(catalog),
+                       .catalog_root = state.catalog_root,
+                       .hold = selected.hold,
+                       .timeline_id = state.get_timeline_id(),
+                       .has_later_shards = selected.has_later_shards};
+    if (state.point_id && !selected.accepts_view) point.instant_ms = state.time_ms;
+    point.omission =
+        co_await check_original_drive_group_count(bucket, array_id, point.catalog.topology.original_drive_group_count);
+    if (!absl::IsDataLoss(point.omission)) CO_RETURN_IF_ERROR(point.omission);
+    if (!selected.corrupt_keys.empty()) {
+        point.omission = make_error(StatusCode::kDataLoss,
+                                    "the newest restore point of array {:016x} is unusable, because {} is corrupt",
+                                    array_id, fmt::join(selected.corrupt_keys, ", "));
+    }
+    co_return point;
 }
+
+Task<Result<std::vector<InspectedShard>>> inspect_shards(InspectionContext context) {
+    const size_t shard_count = context.point.catalog.shard_count;
+    std::vector<InspectedShard> shards;
+    for (size_t shard = 0; shard < shard_count;) {
+        std::vector<Task<Result<InspectedShard>>> inspections;
+        for (; shard < shard_count && inspections.size() < kConcurrentShardCount; ++shard) {
+            inspections.push_back(inspect_shard(context, shard));
+        }
+        for (Result<InspectedShard>& result : co_await await_all(std::move(inspections))) {
+            CO_RETURN_IF_ERROR(result.status());
+            shards.push_back(*std::move(result));
+        }
+    }
+    co_return shards;
+}
+
+// Returns true if the array has uploaded a descendant of the selected manifest, which then replaces it.
+Task<Result<bool>> select_successor(Runtime bucket, SelectedState& selected) {
+    if (!selected.follows_new_points) co_return false;
+    const StoredState& current = *selected.catalog_state;
+    const std::string prefix = get_restore_points_prefix(current.catalog_root.array_id);
+    for (int change_count = 0; change_count < kMaxManifestChangeCount; ++change_count) {
+        const auto keys = co_await list_restore_point_manifests(bucket, prefix);
+        CO_RETURN_IF_ERROR(keys.status());
+        if (keys->empty() || keys->back().id <= current.point_id) co_return false;
+        const Result<StoredState> state = co_await read_stored_state(bucket, keys->back());
+        if (absl::IsNotFound(state.status())) continue;
+        if (absl::IsDataLoss(state.status())) co_return false;
+        CO_RETURN_IF_ERROR(state.status());
+        if (!TimelineGraph({&*state}).is_ancestor(current, *state)) co_return false;
+        selected.catalog_state = selected.base_state = *state;
+        co_return true;
+    }
+    co_return make_error(StatusCode::kUnavailable, "objects that the bucket lists under {} are not found", prefix);
+}
+
+}  // namespace
 
 std::vector<InspectedVolume> RestorePoint::list_volumes() const {
     std::vector<InspectedVolume> volumes;
     for (const auto& [id, volume] : catalog.volumes) {
         if (volume.is_deleting) continue;
         const InspectedShard& shard = shards.at(volume.shard);
-        volumes.push_back({volume.name, shard.root.checkpoint.restore_point_ms, shard.unreadable_volumes.contains(id),
-                           shard.degraded_volumes.contains(id)});
+        volumes.push_back({volume.name, instant_ms.value_or(shard.root.checkpoint.restore_point_ms),
+                           shard.unreadable_volumes.contains(id), shard.degraded_volumes.contains(id)});
     }
     return volumes;
 }
@@ -405,54 +434,38 @@ uint64_t RestorePoint::count_missing_strips() const {
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,
                                                  InspectionOptions options) {
     const Runtime bucket = runtime.replace_object_store(*array.object_store);
-    const HoldId hold_id = array.selected_hold_id;
-    if (hold_id != kNoHold && !array.holds.at(hold_id).has_catalog) {
-        co_return make_error(
-            StatusCode::kNotFound, "the bucket of [{}] lacks hold {}; --hold NAME@TIME selects an earlier one:\n{}",
-            array.bucket, array.holds.at(hold_id).hold.get_qualified_name(), describe_arrays({&array, 1}));
+    SelectedState selected = array.selected;
+    if (!selected.catalog_state) {
+        co_return make_error(StatusCode::kNotFound,
+                             "the bucket of [{}] lacks hold {}; --hold NAME@TIME selects an earlier one:\n{}",
+                             array.bucket, selected.hold->get_qualified_name(), describe_arrays({&array, 1}));
     }
-    Result<Root> catalog_root = co_await read_newest_root_copy(bucket, array.array_id, hold_id, kCatalogShard);
-    const HoldId recent_hold_id = array.find_recent_hold(kCatalogShard);
-    catalog_root = co_await select_later_root(bucket, std::move(catalog_root), recent_hold_id);
-    const bool uses_held_catalog =
-        absl::IsNotFound(catalog_root.status()) && recent_hold_id != kNoHold && options.replaces_absent_root_copies;
-    if (uses_held_catalog)
-        catalog_root = co_await read_newest_root_copy(bucket, array.array_id, recent_hold_id, kCatalogShard);
-    if (!catalog_root.ok()) {
-        co_return make_error(catalog_root.status().code(), "cannot read the catalog: {}\n{}",
-                             get_message(catalog_root.status()), describe_arrays({&array, 1}));
-    }
-    Result<Catalog> catalog = decode_catalog(catalog_root->checkpoint.state);
-    CO_RETURN_IF_ERROR(catalog.status());
-    if (hold_id != kNoHold) revive_kept_volumes(*catalog, hold_id);
-    if (catalog->topology.drives.empty()) {
-        CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_drive_group_count()));
-        catalog->topology =
-            make_initial_topology(config, catalog->shard_count, config.get_drive_group_count(), get_shard_drive_group);
-    }
-    // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
-    if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
-    RestorePoint point{*std::move(catalog), *std::move(catalog_root), {}, array.bucket};
-    if (hold_id != kNoHold) point.hold = array.holds.at(hold_id).hold;
-    point.is_catalog_copy_absent = uses_held_catalog;
-    const InspectionContext context{runtime, bucket, hold_id, array, options, point};
-    for (size_t shard = 0; shard < point.catalog.shard_count;) {
-        std::vector<Task<Result<InspectedShard>>> inspections;
-        for (; shard < point.catalog.shard_count && inspections.size() < kConcurrentShardCount; ++shard) {
-            inspections.push_back(inspect_shard(context, shard));
+    CO_RETURN_IF_ERROR((co_await select_successor(bucket, selected)).status());
+    std::set<std::pair<ShardId, SegmentId>> verified_segments;
+    // A running array deletes the objects of a manifest only after it has uploaded a later one.
+    for (int change_count = 0; change_count < kMaxManifestChangeCount;) {
+        Result<RestorePoint> point = co_await load_catalog(bucket, config, selected);
+        CO_RETURN_IF_ERROR(point.status());
+        point->bucket = array.bucket;
+        auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments});
+        CO_RETURN_IF_ERROR(shards.status());
+        point->shards = *std::move(shards);
+        if (!point->instant_ms) reconcile_with_catalog(*point);
+        const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
+        if (!lacks_data && point->count_missing_strips() == 0) co_return point;
+        if (lacks_data && !selected.earlier_manifests.empty()) {
+            selected.catalog_state = selected.base_state = selected.earlier_manifests.back();
+            selected.earlier_manifests.pop_back();
+            continue;
         }
-        for (Result<InspectedShard>& result : co_await await_all(std::move(inspections))) {
-            CO_RETURN_IF_ERROR(result.status());
-            point.shards.push_back(*std::move(result));
-        }
+        const Result<bool> has_successor = co_await select_successor(bucket, selected);
+        CO_RETURN_IF_ERROR(has_successor.status());
+        if (!*has_successor) co_return point;
+        ++change_count;
     }
-    point.damaged_hold_ids.insert(array.find_later_hold(point.catalog_root));
-    for (const InspectedShard& shard : point.shards) {
-        if (!shard.is_root_lost) point.damaged_hold_ids.insert(array.find_later_hold(shard.root));
-    }
-    point.damaged_hold_ids.erase(kNoHold);
-    reconcile_with_catalog(point);
-    co_return point;
+    co_return make_error(StatusCode::kAborted,
+                         "array {:016x} is running, and replaced its restore point while it was read; use --hold",
+                         array.array_id);
 }
 
 }  // namespace vdarray

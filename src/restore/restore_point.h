@@ -12,7 +12,7 @@ namespace vdarray {
 struct InspectedShard {
     // Its manifest omits the newest run that is lost and all older ones, as those can hold overwritten data.
     Root root;
-    bool is_root_copy_absent = false;  // `root` is that of a hold instead.
+    bool is_root_copy_absent = false;  // `root` is that of a manifest or a hold instead.
     bool is_root_lost = false;         // `root` is a placeholder, and every volume is unreadable.
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
@@ -36,11 +36,12 @@ struct RestorePoint {
     std::vector<InspectedShard> shards;  // By shard id.
     std::string bucket;                  // See ArraySummary.
     std::optional<Hold> hold;
-    bool is_catalog_copy_absent = false;  // The catalog is that of the last hold instead.
-    std::set<HoldId> damaged_hold_ids;    // They have later roots, which are corrupt or have a corrupt catalog.
+    TimelineId timeline_id = kNoTimeline;
+    // Unix time of the instant that all volumes share. Absent if each shard has its own.
+    std::optional<uint64_t> instant_ms;
+    bool has_later_shards = false;  // See SelectedState.
+    Status omission;                // kDataLoss if the bucket has evidence of data that this restore point omits.
 
-    // Fails with kDataLoss unless `damaged_hold_ids` is empty.
-    Status check_is_newest() const;
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
     std::set<ArrayId> list_array_ids() const;
@@ -48,11 +49,10 @@ struct RestorePoint {
 };
 
 struct InspectionOptions {
-    bool uses_both_buckets = false;            // For the array's own strips, as for those of its ancestors.
-    bool finds_degraded_volumes = false;       // Reads the block map of each shard that lacks any strip.
-    bool reads_data = false;                   // Verifies the checksum of every strip, besides its existence and size.
-    bool replaces_absent_root_copies = false;  // With the roots of the last hold.
-    bool extends_volumes = false;              // See InspectedShard::extended_sizes.
+    bool uses_both_buckets = false;       // For the array's own strips, as for those of its ancestors.
+    bool finds_degraded_volumes = false;  // Reads the block map of each shard that lacks any strip.
+    bool reads_data = false;              // Verifies the checksum of every strip, besides its existence and size.
+    bool extends_volumes = false;         // See InspectedShard::extended_sizes.
 };
 
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,

@@ -7,12 +7,15 @@ which discards every cache above the array.
 import collections
 import os
 import subprocess
+import time
+from datetime import datetime
 
 import pytest
 
 from attached_guest import AttachedGuest, create_granted_volumes, register_guest
 from guest_image import build_guest_image
 from harness import CONTROLLERS, DRIVES, run_command, wait_until
+from recovery import replace_nodes, run_restore, select_volumes, verify_bucket
 
 POSTGRESQL_PACKAGES = ["postgresql-15", "postgresql-client-15", "libpq5", "libicu72", "libxml2"]
 CLIENT_COUNT = 4
@@ -71,28 +74,30 @@ def start_server(guest, database):
     assert database.run_query("SELECT current_setting('fsync'), current_setting('synchronous_commit')") == ["on|on"]
 
 
-def create_database(guest, device):
+def create_database(guest, device, initdb_options=""):
     guest.run_command(f"mkfs.ext4 -q {device} && mount -t ext4 {device} /mnt && chown 100 /mnt")
-    guest.run_command(f"{AS_POSTGRES} initdb -D /mnt/data --data-checksums --no-locale --auth=trust")
+    guest.run_command(f"{AS_POSTGRES} initdb -D /mnt/data --data-checksums --no-locale --auth=trust {initdb_options}")
     guest.run_command("echo 'host all all samenet trust' >>/mnt/data/pg_hba.conf && sync")
 
 
-def read_confirmed_commits(directory):
-    """Returns '<client> <transaction number>' for each commit in pgbench's log."""
+def read_confirmed_commits(directory, end_time=float("inf")):
+    """Returns '<client> <transaction number>' for each commit in pgbench's log before the Unix time end_time."""
     counts = collections.Counter()
     commits = set()
     for line in next(directory.glob("pgbench_log.*")).read_text().splitlines():
-        client = line.split()[0]
+        client, *_, seconds, microseconds = line.split()
         counts[client] += 1
-        commits.add(f"{client} {counts[client]}")
+        if int(seconds) + int(microseconds) / 1e6 < end_time:
+            commits.add(f"{client} {counts[client]}")
     return commits
 
 
-def check_ledger(database, confirmed_commits):
+def check_ledger(database, directory, end_time=float("inf")):
+    confirmed_commits = read_confirmed_commits(directory, end_time)
     stored_commits = set(database.run_query("SELECT trim(filler) FROM pgbench_history"))
     print(f"{len(confirmed_commits)} commits were confirmed, and {len(stored_commits)} are stored")
-    assert not confirmed_commits - stored_commits
-    assert len(stored_commits - confirmed_commits) <= CLIENT_COUNT
+    assert confirmed_commits and not confirmed_commits - stored_commits
+    assert len(stored_commits - read_confirmed_commits(directory)) <= CLIENT_COUNT
     columns = {"accounts": "abalance", "tellers": "tbalance", "branches": "bbalance", "history": "delta"}
     totals = [database.run_query(f"SELECT sum({column}) FROM pgbench_{table}")[0] for table, column in columns.items()]
     assert len(set(totals)) == 1, totals
@@ -140,7 +145,57 @@ def test_confirmed_commits_survive_the_loss_of_a_controller_and_two_drives(image
         device = guest.wait_for_device("ledger")
         guest.run_command(f"mount -t ext4 {device} /mnt && rm /mnt/data/postmaster.pid")
         start_server(guest, database)
-        check_ledger(database, read_confirmed_commits(cluster.scratch_directory))
+        check_ledger(database, cluster.scratch_directory)
         guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && umount /mnt && e2fsck -fn {device}")
         print(guest.run_command(f"mount -t ext4 {device} /mnt && pg_checksums --check -D /mnt/data"))
         guest.assert_no_io_errors()
+
+
+def get_instant(report):
+    return min(datetime.fromisoformat(volume["restore_point"]).timestamp() for volume in report["volumes"])
+
+
+@pytest.mark.usefixtures("isolated_network")
+def test_a_database_on_two_shards_starts_from_a_restore_after_the_loss_of_all_nodes(image, make_cluster):
+    cluster = make_cluster().start()
+    register_guest(cluster)
+    create_granted_volumes(cluster, "data", "wal", size="4GiB")
+    assert len({volume["shard"] for volume in cluster.list_volumes().values()}) == 2
+    database = Database(image, cluster.base_port + 99)
+
+    with AttachedGuest(image, cluster) as guest:
+        guest.connect_paths()
+        device = guest.wait_for_device("wal")
+        guest.run_command(f"mkfs.ext4 -q {device} && mkdir /wal && mount -t ext4 {device} /wal && chown 100 /wal")
+        create_database(guest, guest.wait_for_device("data"), "--waldir=/wal/log")
+        start_server(guest, database)
+        database.run_program("pgbench", "--initialize", "--init-steps=dtGvp")
+        with database.start_pgbench(cluster.scratch_directory) as pgbench:
+            try:
+                database.wait_for_commits()
+                start_time = time.time()
+
+                # Each checkpoint makes the data volume depend on the latest part of the WAL.
+                def run_checkpoint():
+                    database.run_query("CHECKPOINT")
+                    return get_instant(verify_bucket(cluster, "--quick")) > start_time
+
+                wait_until(run_checkpoint, "the bucket has a restore point with the commits")
+                assert pgbench.poll() is None
+                loss_time = time.time()
+                cluster.stop()
+            finally:
+                guest.cut_power()
+
+    report = run_restore(replace_nodes(cluster))
+    assert select_volumes(report, "complete") == ["data", "wal"]
+    with AttachedGuest(image, cluster.start()) as guest:
+        guest.connect_paths()
+        guest.run_command(f"mkdir /wal && mount -t ext4 {guest.wait_for_device('wal')} /wal")
+        guest.run_command(f"mount -t ext4 {guest.wait_for_device('data')} /mnt && rm /mnt/data/postmaster.pid")
+        start_server(guest, database)
+        check_ledger(database, cluster.scratch_directory, get_instant(report))
+        print(guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && pg_checksums --check -D /mnt/data"))
+        guest.assert_no_io_errors()
+    print(f"the restore point was {loss_time - get_instant(report):.1f} s old")
+    assert loss_time - get_instant(report) <= 10

@@ -52,12 +52,12 @@ def list_objects(cluster, prefix=""):
 
 
 def wait_until_restorable(cluster):
-    """Waits until the newest root copy of each shard is a few seconds old, and so has the shard's last flush."""
-    prefix = f"{cluster.wait_until_flushed()['array_id']}/roots/"
+    """Waits until the newest manifest and root copies are a few seconds old, and so have the last flush."""
+    array_id = cluster.wait_until_flushed()["array_id"]
     listings = []
 
     def are_roots_stable():
-        listings.append(list_objects(cluster, prefix))
+        listings.append([list_objects(cluster, f"{array_id}/{name}/") for name in ["roots", "points"]])
         return listings[-9:] == 9 * listings[-1:]
 
     wait_until(are_roots_stable, "the bucket gets no newer root", interval=0.5)

@@ -6,8 +6,9 @@ import shutil
 
 import pytest
 
-from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, run_vdarray, wait_until
+from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, wait_until
 from make_array_image import HOLD_NAME, IMAGE_DIRECTORY
+from recovery import get_restore_error, run_restore_command
 from slot_file import list_local_strips
 
 IMAGE_PATHS = sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz"))
@@ -99,13 +100,13 @@ def blank_cluster(image_cluster, make_cluster):
 
 # A restore connects to the drive ports in the image's catalog, which can belong to another test.
 def test_image_is_restored_from_its_bucket(isolated_network, image_cluster, blank_cluster):
-    run_vdarray("array", "restore", "--replace-source", "--config", blank_cluster.config_path)
+    assert "do not share an instant" in run_restore_command(blank_cluster).stdout
     verify_array(blank_cluster.start(), image_cluster, "flushed")
 
 
 @pytest.mark.parametrize("image_cluster", IMAGE_PATHS[1:], ids=lambda path: path.name, indirect=True)
 def test_image_is_restored_from_its_hold(isolated_network, image_cluster, blank_cluster):
-    run_vdarray("array", "restore", "--replace-source", "--config", blank_cluster.config_path, "--hold", HOLD_NAME)
+    assert "do not share an instant" in run_restore_command(blank_cluster, "--hold", HOLD_NAME).stdout
     verify_array(blank_cluster.start(), image_cluster, "held")
 
 
@@ -114,6 +115,5 @@ def test_a_bucket_of_a_newer_format_is_refused(blank_cluster):
         if path.is_file() and "roots" in str(path):
             content = path.read_bytes()
             path.write_bytes(2 * (b"\xff" + content[1:len(content) // 2]))
-    error = run_vdarray("array", "restore", "--replace-source", "--config", blank_cluster.config_path,
-                        check=False).stderr
+    error = get_restore_error(blank_cluster)
     assert "has format version 255, and this release reads" in error

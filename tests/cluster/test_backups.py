@@ -51,54 +51,73 @@ def test_an_outdated_copy_cannot_be_verified_by_the_plain_hold_name(make_cluster
     assert first_name in get_verification_error(backup, get_qualified_name(source, "nightly"))
 
 
-def test_a_restore_takes_a_shard_without_a_root_copy_from_the_last_hold(make_cluster):
+def list_unheld_states(cluster, array_id):
+    return list_objects(cluster, f"{array_id}/roots/") + list_objects(cluster, f"{array_id}/points/")
+
+
+def deny_catalog_uploads(cluster, array_id):
+    cluster.set_bucket_denials(
+        [{"operations": ["PUT"], "prefix": f"{array_id}/{prefix}"} for prefix in ["roots/ffff/", "points/"]])
+
+
+def test_newest_shards_takes_a_shard_without_a_root_copy_from_the_last_manifest(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.run_cli("array", "hold", "nightly")
     shard = cluster.list_volumes()[VOLUMES[3]]["shard"]
     cluster.stop()
     for path in list_objects(cluster, f"{array_id}/roots/{shard:04x}/"):
         path.unlink()
-    assert not verify_bucket(replace_nodes(cluster))["is_whole"]
-    assert f"root copy of shard {shard}" in run_restore_command(cluster).stderr
+    assert "All volumes are from one instant" in run_restore_command(replace_nodes(cluster)).stdout
+    result = run_restore_command(cluster, "--newest-shards")
+    assert f"root copy of shard {shard}" in result.stderr
+    assert "do not share an instant" in result.stdout and "one instant" not in result.stdout
     verify_volumes(cluster.start(), contents)
 
 
-@pytest.mark.parametrize("shard_name", ["0003", "ffff"])
-def test_a_restore_refuses_older_root_copies_if_a_later_held_root_is_corrupt(make_cluster, shard_name):
-    cluster, array_id, contents = start_filled_cluster(make_cluster)
-    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_roots.
+@pytest.mark.parametrize("prefix, options", [("points/", []), ("roots/0*/", ["--newest-shards"])])
+def test_a_restore_refuses_an_older_object_under_a_later_key(make_cluster, prefix, options):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_objects.
+    wait_until_restorable(cluster)
+    old_objects = [path.read_bytes() for path in list_objects(cluster, f"{array_id}/{prefix}")]
+    write_volumes(cluster)
     wait_until_restorable(cluster)
     cluster.stop()
-    old_roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/roots/")}
-    write_volumes(cluster.start())
+    for path, data in zip(list_objects(cluster, f"{array_id}/{prefix}"), old_objects, strict=True):
+        path.write_bytes(data)
+    assert ("lacks data" if options else "corrupt") in get_restore_error(replace_nodes(cluster), *options)
+
+
+def make_backup_with_a_later_hold(make_cluster):
+    """Returns a stopped array whose bucket has only hold "nightly" from after a restart, and that hold's objects."""
+    cluster, array_id, old_contents = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_objects.
+    wait_until_restorable(cluster)
+    cluster.stop()
+    old_objects = {path: path.read_bytes() for path in list_unheld_states(cluster, array_id)}
+    first_paths = list_objects(cluster, f"{array_id}/holds/")
+    contents = write_volumes(cluster.start())
     cluster.run_cli("array", "hold", "nightly")
     cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/roots/"):
+    for path in list_unheld_states(cluster, array_id):
         path.unlink()
-    for path, data in old_roots.items():
+    for path, data in old_objects.items():
         path.write_bytes(data)
-    for path in list_objects(cluster, f"{array_id}/holds/*/{shard_name}/"):
-        path.write_bytes(bytes(path.stat().st_size))
-    assert f"{array_id}/holds/" in get_restore_error(replace_nodes(cluster))
+    return cluster, set(list_objects(cluster, f"{array_id}/holds/")) - set(first_paths), old_contents, contents
+
+
+def test_a_restore_refuses_an_older_manifest_if_that_of_a_later_hold_is_corrupt(make_cluster):
+    cluster, (path,), old_contents, _ = make_backup_with_a_later_hold(make_cluster)
+    path.write_bytes(bytes(path.stat().st_size))
+    assert path.name.replace("+", "/") in get_restore_error(replace_nodes(cluster))
     assert not verify_bucket(cluster)["is_whole"]
     assert select_volumes(run_restore(cluster, "--accept-data-loss"), "complete") == VOLUMES
-    (volume,) = [name for name, entry in cluster.start().list_volumes().items() if entry["shard"] == 3]
-    verify_volumes(cluster, {volume: contents[volume]})
+    verify_volumes(cluster.start(), old_contents)
 
 
-def test_a_restore_names_a_later_hold_that_a_restart_separates_from_the_root_copies(make_cluster):
-    cluster, array_id, _ = start_filled_cluster(make_cluster)
-    cluster.stop()
-    old_roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/roots/")}
-    contents = write_volumes(cluster.start())
-    hold_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
-    cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/roots/"):
-        path.unlink()
-    for path, data in old_roots.items():
-        path.write_bytes(data)
-    replace_nodes(cluster)
-    assert hold_name in run_restore_command(cluster).stderr
+def test_a_restore_uses_a_later_hold_that_a_restart_separates_from_the_root_copies(make_cluster):
+    cluster, _, _, contents = make_backup_with_a_later_hold(make_cluster)
+    run_restore(replace_nodes(cluster))
     verify_volumes(cluster.start(), contents)
 
 
@@ -110,7 +129,7 @@ def test_a_restore_prefers_the_hold_of_a_backup_without_root_copies_to_an_older_
     contents = write_volumes(backup)
     backup.run_cli("array", "hold", "nightly")
     backup.stop()
-    for path in list_objects(backup, f"{array_id}/roots/"):
+    for path in list_unheld_states(backup, array_id):
         path.unlink()
     backup.start_node(OBJECT_STORE)
     assert run_restore(cluster)["source_bucket"] == "restore_source"
@@ -152,11 +171,15 @@ def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_clu
 
 def test_a_repeated_hold_has_the_writes_since_the_pending_one(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/{1:016x}/ffff/"}])
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "500ms")
-    wait_until(lambda: len(list_objects(cluster, f"{array_id}/holds/")) >= len(VOLUMES), "every shard has the hold")
     contents = write_volumes(cluster)
-    hold = cluster.run_json("array", "hold", "nightly", "--timeout", "60s")
+    with ThreadPoolExecutor() as executor:
+        (first_hold,) = cluster.run_json("array", "holds")
+        command = executor.submit(cluster.run_json, "array", "hold", "nightly", "--timeout", "60s")
+        wait_until(lambda: first_hold not in cluster.run_json("array", "holds"), "the pending hold is replaced")
+        cluster.set_bucket_denials([])
+    hold = command.result()
     wait_until(lambda: cluster.run_json("array", "holds") == [hold], "the pending hold is released")
     run_restore(replace_nodes(cluster), "--hold", "nightly")
     verify_volumes(cluster.start(), contents)
@@ -165,11 +188,11 @@ def test_a_repeated_hold_has_the_writes_since_the_pending_one(make_cluster):
 def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    deny_catalog_uploads(cluster, array_id)
     cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
     del contents[VOLUMES[0]]
     wait_until_restorable(cluster)
-    assert select_volumes(run_restore(replace_nodes(cluster)), "complete") == VOLUMES[1:]
+    assert select_volumes(run_restore(replace_nodes(cluster), "--newest-shards"), "complete") == VOLUMES[1:]
     verify_volumes(cluster.start(), contents)
     assert list(cluster.list_volumes()) == VOLUMES[1:]
 
@@ -181,12 +204,12 @@ def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster,
     cluster.create_volumes("resized", size=f"{old_size}B")
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
     wait_until_restorable(cluster)
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    deny_catalog_uploads(cluster, array_id)
     cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
     data = os.urandom(512)
     cluster.write_volume("resized", data, write_offset)
     wait_until_restorable(cluster)
-    run_restore(replace_nodes(cluster))
+    run_restore(replace_nodes(cluster), "--newest-shards")
     sizes = {name: volume["size_bytes"] for name, volume in cluster.start().list_volumes().items()}
     cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
     if any(cluster.read_volume("resized", 4 * MIB - sizes["resized"], sizes["resized"])):
@@ -195,14 +218,41 @@ def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster,
     assert cluster.read_volume("resized", len(data), write_offset) == data
 
 
+def test_a_resize_adds_zeros_after_the_lost_last_block_is_put_back(make_cluster):
+    cluster = make_cluster().start({"store.strip_size": "64KiB"})
+    array_id = cluster.get_status()["array_id"]
+    cluster.create_volumes("resized", size=f"{MIB + 512}B", group="database")
+    cluster.create_volumes("other", group="database")
+    wait_until_restorable(cluster)
+    deny_catalog_uploads(cluster, array_id)
+    cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
+    with cluster.open_volume("resized") as resized, cluster.open_volume("other") as other:
+        resized.pwrite(os.urandom(512), MIB + 1024)
+        other.pwrite(os.urandom(MIB), 0)  # Separates the block of `resized` from the segment of the block map.
+    wait_until_restorable(cluster)
+    cluster.stop()
+    paths = sorted(list_objects(cluster, f"{array_id}/strips/"), key=lambda path: path.name.rpartition("+")[2])
+    strips = {path: path.read_bytes() for path in paths[:7]}
+    for path in strips:
+        path.unlink()
+    report = run_restore(replace_nodes(cluster), "--newest-shards", "--accept-data-loss")
+    assert "resized" in select_volumes(report, "missing")
+    cluster.stop()
+    for path, data in strips.items():
+        path.write_bytes(data)
+    size = cluster.start().list_volumes()["resized"]["size_bytes"]
+    cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
+    assert not any(cluster.read_volume("resized", MIB, size))
+
+
 def test_a_restore_frees_the_data_of_a_volume_that_an_older_catalog_lacks(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    deny_catalog_uploads(cluster, array_id)
     cluster.create_volumes("unlisted")
     cluster.write_volume("unlisted", os.urandom(16 * MIB))
     wait_until_restorable(cluster)
-    run_restore(replace_nodes(cluster))
+    run_restore(replace_nodes(cluster), "--newest-shards")
     cluster.start().wait_until_healthy()
     cluster.wait_for_status(lambda status: 0 < status["capacity"]["used_bytes"] < 12 * MIB, "the space is free", 30)
     verify_volumes(cluster, contents)

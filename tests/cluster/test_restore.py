@@ -23,9 +23,9 @@ def append_to_volumes(cluster, contents):
     wait_until_restorable(cluster)
 
 
-def read_namespace_guid(cluster):
+def read_namespace_guid(cluster, volume=VOLUMES[0]):
     with create_association(cluster, 0) as association:
-        volume_id = cluster.list_volumes()[VOLUMES[0]]["id"]
+        volume_id = cluster.list_volumes()[volume]["id"]
         return association.execute_admin_command(IDENTIFY, (0, 0, 0), volume_id, transfer_size=4096)[2][104:120]
 
 
@@ -80,13 +80,16 @@ def test_a_discarded_drill_does_not_replace_the_source(make_cluster):
     append_to_volumes(source, contents)
     end_time = time.time()
 
-    report = run_restore(replace_nodes(source))
+    assert "--array-id" in get_restore_error(replace_nodes(source))
+    report = run_restore(source, "--array-id", source_id)
     verify_volumes(source.start(), contents)
     assert report["source_array_id"] == source_id != report["array_id"]
     assert select_volumes(report, "complete") == VOLUMES
     for volume in report["volumes"]:
         assert start_time < datetime.fromisoformat(volume["restore_point"]).timestamp() < end_time
     assert read_namespace_guid(source) == guid
+    source.create_volumes("new")
+    assert read_namespace_guid(source, "new")[:8].hex() == report["array_id"]
 
 
 def test_a_restored_array_that_needs_its_source_is_restored_again(make_cluster):

@@ -1,6 +1,7 @@
 #include "controller/control_plane/array_format.h"
 
 #include "io/retry.h"
+#include "log/restore_point_manifests.h"
 #include "log/root_copies.h"
 #include "segment/restore_source.h"
 
@@ -158,18 +159,25 @@ Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<
     co_return Status();
 }
 
-// Every shard has a root copy from the start, so a restore knows that an absent one has been lost.
+// The array has root copies and a manifest from the start, so a restore knows that an absent one has been lost.
 Task<Status> ArrayFormatter::write_objects(const std::map<ShardId, Root>& roots) {
     const Root& catalog_root = roots.at(kCatalogShard);
     CO_RETURN_IF_ERROR(co_await retry_request(runtime_.random, [&] {
         return runtime_.object_store.put_object(get_marker_key(catalog_root.array_id), Buffer());
     }));
+    RestorePointManifest manifest{
+        {catalog_root.array_id, kNoHold, {catalog_root.epoch, 0}, catalog_root.history.get_current_id()},
+        catalog_root.checkpoint.restore_point_ms,
+        catalog_root};
     std::vector<Task<Status>> writes;
     for (const auto& [shard, root] : roots) {
-        if (shard != kCatalogShard) writes.push_back(write_root_copy(runtime_, root, kNoHold));
+        if (shard == kCatalogShard) continue;
+        writes.push_back(write_root_copy(runtime_, root, kNoHold));
+        manifest.shard_roots.push_back(root);
     }
     for (const Status& status : co_await await_all(std::move(writes))) CO_RETURN_IF_ERROR(status);
-    co_return co_await write_root_copy(runtime_, catalog_root, kNoHold);
+    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime_, catalog_root, kNoHold));
+    co_return co_await write_restore_point_manifest(runtime_, std::move(manifest));
 }
 
 Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {

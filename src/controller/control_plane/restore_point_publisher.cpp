@@ -171,10 +171,11 @@ Task<Status> RestorePointPublisher::check_manifests(bool reads_manifest) {
     co_return Status();
 }
 
-// The history omits its oldest timelines.
+// The history omits its oldest timelines, and those of the earlier attempts of a restore.
 bool RestorePointPublisher::is_own_manifest(const RestorePointKey& key) const {
     const TimelineHistory& history = get_catalog_log().get_root().history;
     return history.contains_timeline(key.timeline_id) ||
+           key.id.view < get_catalog_log().get_root().lineage.first_epoch ||
            (!history.timelines.empty() && key.id.view <= history.timelines.front().view);
 }
 

@@ -48,7 +48,7 @@ def detect_fault():
     for name in production.list_drives():
         shutil.rmtree(production.directory / name)
         (WORK_DIRECTORY / name).rename(production.directory / name)
-    production.delete_keys(production.list_keys(f"{array_id}/roots/"))
+    production.delete_keys(production.list_keys(f"{array_id}/roots/") + production.list_keys(f"{array_id}/points/"))
     start_all_nodes(production)
     for _ in range(5):
         follower = find_follower(production, array_id)

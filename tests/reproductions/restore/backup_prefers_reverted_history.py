@@ -1,10 +1,9 @@
 """After a revert to snapshots, a backup restores the discarded history although a later hold in it has been verified.
 
 Trigger: the array makes two nightly backups, with controller restarts before them, and is reverted to earlier
-snapshots as in docs/recovery.md. Its next hold reuses id 1, so the operator deletes that prefix in the backup and
-copies the hold again, as advised. The verification passes.
+snapshots as in docs/recovery.md. Its next hold is copied, and the verification passes.
 Expected: a restore of the backup has the writes from before that hold, or refuses because it is ambiguous.
---name restores with --hold nightly. --one-night makes one discarded backup; the advice must then make the hold usable.
+--name restores with --hold nightly. --one-night makes one discarded backup.
 --control omits the copies of the discarded history.
 """
 # variants: --name --one-night
@@ -55,7 +54,7 @@ def detect_fault():
     for name in production.list_drives():
         shutil.rmtree(production.directory / name)
         (WORK_DIRECTORY / name).rename(production.directory / name)
-    production.delete_keys(production.list_keys(f"{array_id}/roots/"))
+    production.delete_keys(production.list_keys(f"{array_id}/roots/") + production.list_keys(f"{array_id}/points/"))
     start_all_nodes(production)
 
     contents = production.fill_volumes(MIB, VOLUMES)
@@ -63,13 +62,6 @@ def detect_fault():
     copy_bucket(production, backup, "--ignore-existing")
     result = backup.verify_bucket("--hold", hold_name)
     print_result(f"verify --hold {hold_name}", result)
-    if "delete that prefix and copy the hold again" in result.stderr:
-        backup.delete_keys(backup.list_keys(f"{array_id}/holds/{1:016x}/"))
-        if f"also delete {array_id}/roots/ in the backup" in result.stderr:
-            backup.delete_keys(backup.list_keys(f"{array_id}/roots/"))
-        copy_bucket(production, backup, "--ignore-existing")
-        result = backup.verify_bucket("--hold", hold_name)
-        print_result("verify after the advised action", result)
     production.kill_all_nodes()
     print("\n".join(backup.list_keys(f"{array_id}/holds/") + backup.list_keys(f"{array_id}/roots/")))
     backup.start_blank_drives()

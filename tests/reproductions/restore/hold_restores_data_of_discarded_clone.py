@@ -1,14 +1,15 @@
 """A new, active and verified hold restores the data of a discarded clone, which had used the same hold id.
 
 Trigger: while the array is stopped, a clone of its drives runs and creates a hold. The operator discards the clone, and
-follows docs/recovery.md: delete every object under ARRAY/roots/, and start the nodes. The array then creates a hold.
+follows docs/recovery.md: delete the root copies and restore points, and start the nodes. The array creates a hold.
 Expected: a restore with or without --hold has the array's writes from before that hold.
 --control omits the clone's hold. --newest restores without --hold.
---no-new-hold omits the array's hold, and restores before the array's next catalog change. The bucket then cannot
-show which history was discarded, so the restore may refuse if its advice leads to the array's data.
+--no-new-hold omits the array's hold. The bucket cannot show which timeline was discarded, so a restore without --hold
+may refuse if its advice leads to the array's data.
 """
 # variants: --newest --no-new-hold
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -52,7 +53,7 @@ def detect_fault():
     array.wait_until_restorable()
     array.kill_all_nodes()
     clone_contents = run_and_discard_clone(array)
-    array.delete_keys(array.list_keys(f"{array_id}/roots/"))
+    array.delete_keys(array.list_keys(f"{array_id}/roots/") + array.list_keys(f"{array_id}/points/"))
     start_all_nodes(array)
 
     contents = array.fill_volumes(MIB, VOLUMES)
@@ -68,10 +69,9 @@ def detect_fault():
     array.start_blank_drives()
     result = array.restore_array(*options, check=False)
     print_result(f"restore with options={options}", result)
-    clone_prefix = f"{array_id}/holds/{1:016x}/"
-    if "--no-new-hold" in sys.argv and result.returncode != 0 and clone_prefix in result.stderr:
-        array.delete_keys(array.list_keys(clone_prefix))
-        result = array.restore_array(check=False)
+    if not options and "--timeline" in result.stderr:
+        (timeline_id,) = re.findall(r"--timeline (\w+):(?!.*experiment)", result.stderr)
+        result = array.restore_array("--timeline", timeline_id, check=False)
     if result.returncode != 0:
         return True
     array.start_controllers()

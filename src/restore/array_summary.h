@@ -1,0 +1,54 @@
+// What one bucket has of one array, and which part of it a command has selected.
+#pragma once
+
+#include <functional>
+
+#include "restore/stored_state.h"
+
+namespace vdarray {
+
+struct ArraySelection {
+    std::optional<ArrayId> array_id;
+    std::string hold_name;  // A qualified name, or a name for its newest hold. Empty: the newest restore point.
+    std::string bucket;     // See ArraySummary. Empty: both.
+    std::optional<TimelineId> timeline_id;  // Only its states and their ancestors count.
+    bool uses_newest_shards = false;        // Each shard's newest root, in place of a manifest.
+    bool skips_incomplete_points = false;   // An earlier manifest replaces one that lacks data.
+};
+
+struct SelectedState {
+    // Provides the catalog. Absent if this bucket lacks `hold`.
+    std::optional<StoredState> catalog_state;
+    // The manifest or hold that provides the shards' roots, unless their root copies are later.
+    std::optional<StoredState> base_state;
+    std::vector<StoredState> earlier_manifests;  // Oldest first. See ArraySelection::skips_incomplete_points.
+    std::optional<Hold> hold;
+    // True if a root copy of that view belongs to the selected timeline. Null if no root copy is used.
+    std::function<bool(Epoch)> accepts_view;
+    bool follows_new_points = false;        // A running array can replace the manifest.
+    bool has_later_shards = false;          // The unused root copies have later writes.
+    std::vector<std::string> corrupt_keys;  // Of objects that can describe a later state.
+};
+
+struct ArraySummary {
+    ArrayId array_id = 0;
+    ObjectStore* object_store = nullptr;
+    std::string bucket;       // The table of the configuration file that names it.
+    Result<Catalog> catalog;  // Of the state with the highest version.
+    bool has_served = true;   // False if no controller has run since `array create` or `array restore`.
+    StoredStates states;
+    std::map<ShardId, Root> root_copies;  // The one with the highest key, unless that is corrupt.
+    Lineage lineage;
+    std::vector<DriveNodeConfig> drives;   // Of all its catalogs, since forks can have different addresses.
+    std::vector<ArrayId> conflicting_ids;  // The other arrays found that have served with its host-visible identifiers.
+    VolumeId next_volume_id = 0;           // The highest in any catalog of it or of `conflicting_ids`.
+    SelectedState selected;
+
+    // The qualified names of the holds that the bucket has.
+    std::vector<std::string> list_hold_names() const;
+};
+
+// One line for each array, with its lineage, times and holds.
+std::string describe_arrays(std::span<const ArraySummary> arrays);
+
+}  // namespace vdarray
