@@ -24,6 +24,7 @@ struct ApiRequest {
     std::string user;                               // The name of the token. Empty for a GET.
     std::optional<uint64_t> base_version;           // From kBaseVersionHeader.
     std::optional<uint64_t> base_status_id;         // From kBaseStatusHeader.
+    std::optional<uint64_t> id;                     // From the query: the expected id of the object that `name` names.
 };
 
 // Leaves `value` unchanged if the field is absent.

@@ -14,18 +14,6 @@
 namespace vdarray {
 namespace {
 
-// Returns the form in which the frontends report a client's address.
-Result<std::string> normalize_address(const std::string& address) {
-    for (const int family : {AF_INET, AF_INET6}) {
-        in6_addr binary{};
-        std::array<char, INET6_ADDRSTRLEN> text{};
-        if (inet_pton(family, address.c_str(), &binary) == 1)
-            return inet_ntop(family, &binary, text.data(), text.size());
-    }
-    return make_error(StatusCode::kInvalidArgument,
-                      "address {:?} is not valid; use one IPv4 or IPv6 address, such as 10.0.0.5", address);
-}
-
 Status validate_nqn(const std::string& nqn) {
     constexpr size_t kMaxNqnLength = 223;
     static const std::regex pattern(R"(nqn\.\d{4}-\d{2}\.[\w.:-]+)");
@@ -110,6 +98,17 @@ void revoke_ungranted_snapshots(Catalog& catalog) {
 
 }  // namespace
 
+Result<std::string> normalize_address(const std::string& address) {
+    for (const int family : {AF_INET, AF_INET6}) {
+        in6_addr binary{};
+        std::array<char, INET6_ADDRSTRLEN> text{};
+        if (inet_pton(family, address.c_str(), &binary) == 1)
+            return inet_ntop(family, &binary, text.data(), text.size());
+    }
+    return make_error(StatusCode::kInvalidArgument,
+                      "address {:?} is not valid; use one IPv4 or IPv6 address, such as 10.0.0.5", address);
+}
+
 Result<const Host*> get_host(const Catalog& catalog, const std::string& name) {
     if (const auto entry = catalog.hosts.find(name); entry != catalog.hosts.end()) return &entry->second;
     return make_error(StatusCode::kNotFound, "host {:?} does not exist; register it with `vdarray host add`", name);
@@ -142,12 +141,18 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
     return check_provisioned_size(catalog);
 }
 
+Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_allowed) {
+    RETURN_IF_ERROR(get_host(catalog, host_name).status());
+    catalog.hosts.at(host_name).allows_multi_conn = is_allowed;
+    return {};
+}
+
 Status start_host_removal(Catalog& catalog, const std::string& name) {
     RETURN_IF_ERROR(get_host(catalog, name).status());
     Host& host = catalog.hosts.at(name);
-    mark_revoked_volumes(host, [](VolumeId) { return true; });
+    revoke_volumes(catalog, host, [](VolumeId) { return true; });
     revoke_ungranted_snapshots(catalog);
-    if (host.granted_volumes.empty()) catalog.hosts.erase(name);
+    if (host.revoked_volumes.empty()) catalog.hosts.erase(name);
     return {};
 }
 
@@ -155,7 +160,8 @@ Status finish_host_removal(Catalog& catalog, const std::string& name, const Host
     const auto entry = catalog.hosts.find(name);
     if (entry == catalog.hosts.end()) return {};
     const Host& host = entry->second;
-    if (!host.granted_volumes.empty() || host.nqn != expected_host.nqn || host.addresses != expected_host.addresses) {
+    if (!host.granted_volumes.empty() || !host.revoked_volumes.empty() || host.nqn != expected_host.nqn ||
+        host.addresses != expected_host.addresses) {
         return make_error(StatusCode::kFailedPrecondition,
                           "the grants of host {} were revoked, but another command has changed it since; check "
                           "`vdarray host list`, and repeat the removal",
@@ -169,14 +175,11 @@ void erase_confirmed_revocations(Catalog& catalog, const Catalog& enforced_catal
     for (auto& [name, host] : catalog.hosts) {
         const auto enforced_host = enforced_catalog.hosts.find(name);
         if (enforced_host == enforced_catalog.hosts.end()) continue;
-        const HostAccess access{.host_name = name, .recent_grants = catalog.recent_grants};
-        std::erase_if(host.granted_volumes, [&](VolumeId marked_id) {
-            const VolumeId id = marked_id & ~kRevokedVolumeFlag;
-            if (id == marked_id || !std::ranges::binary_search(enforced_host->second.granted_volumes, marked_id))
-                return false;
+        std::erase_if(host.revoked_volumes, [&, &current_host = host](VolumeId id) {
+            if (!std::ranges::binary_search(enforced_host->second.revoked_volumes, id)) return false;
             const Volume* volume = find_volume_entry(catalog, id);
             return volume == nullptr ||
-                   (shards.contains(volume->shard) && !access.has_later_grant(id, enforced_catalog.version));
+                   (shards.contains(volume->shard) && current_host.get_grant_version(id) <= enforced_catalog.version);
         });
     }
     for (const auto& [id, snapshot] : enforced_catalog.granted_snapshots) {
@@ -192,17 +195,11 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
     RETURN_IF_ERROR(resolved_ids.status());
     const std::set<VolumeId>& ids = *resolved_ids;
     if (!is_granted) {
-        mark_revoked_volumes(host, [&ids](VolumeId id) { return ids.contains(id); });
+        revoke_volumes(catalog, host, [&ids](VolumeId id) { return ids.contains(id); });
         revoke_ungranted_snapshots(catalog);
         return {};
     }
-    RecentGrant grant{catalog.version + 1, host_name};
-    std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(grant.volumes));
-    if (!grant.volumes.empty()) add_recent_grant(catalog, std::move(grant));
-    std::vector<VolumeId>& grants = host.granted_volumes;
-    std::erase_if(grants, [&ids](VolumeId id) { return ids.contains(id & ~kRevokedVolumeFlag); });
-    grants.insert(grants.end(), ids.begin(), ids.end());
-    std::ranges::sort(grants);
+    grant_volumes(catalog, host, ids);
     return check_provisioned_size(catalog);
 }
 
@@ -257,6 +254,12 @@ Status record_name_changes(Catalog& catalog, const ChangeScope& scope, std::opti
         }
         *entry = {hash, catalog.version + 1};
     }
+    if (base_version > catalog.version) {
+        return make_error(StatusCode::kAborted,
+                          "the request is based on catalog version {}, but the current version is {}; nothing was "
+                          "changed, so repeat it with the catalog_version of /v1/status",
+                          *base_version, catalog.version);
+    }
     if (!base_version || *base_version >= required_version) return {};
     return make_error(StatusCode::kAborted,
                       "the request is based on catalog version {}, and version {} may conflict with it; "
@@ -275,8 +278,10 @@ std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<s
 
 std::set<ShardId> list_host_shards(const Catalog& catalog, const Host& host) {
     std::set<ShardId> shards;
-    for (const VolumeId id : host.granted_volumes) {
-        if (const Volume* volume = find_volume_entry(catalog, id & ~kRevokedVolumeFlag)) shards.insert(volume->shard);
+    for (const std::vector<VolumeId>* ids : {&host.granted_volumes, &host.revoked_volumes}) {
+        for (const VolumeId id : *ids) {
+            if (const Volume* volume = find_volume_entry(catalog, id)) shards.insert(volume->shard);
+        }
     }
     return shards;
 }

@@ -11,11 +11,15 @@ namespace vdarray {
 constexpr size_t kMaxHostCount = 1024;
 constexpr size_t kMaxHostAddressCount = 16;
 
+// Returns the form in which the frontends report a client's address.
+Result<std::string> normalize_address(const std::string& address);
+
 // Gives kNotFound, with the fix.
 Result<const Host*> get_host(const Catalog& catalog, const std::string& name);
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
                 const std::vector<std::string>& addresses);
+Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_allowed);
 // Revokes the host's grants. It stays in the catalog while it has an unconfirmed revocation.
 Status start_host_removal(Catalog& catalog, const std::string& name);
 // Follows erase_confirmed_revocations. `expected_host` is as start_host_removal left it.

@@ -11,12 +11,14 @@
 #include "admin/catalog_change.h"
 #include "admin/drive_list.h"
 #include "admin/events/event_service.h"
+#include "admin/forced_takeover.h"
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
 #include "admin/request_fence.h"
 #include "admin/rotation_api.h"
+#include "admin/session_commands.h"
 #include "admin/snapshot_api.h"
 #include "admin/space_limit_api.h"
 #include "admin/status_metrics.h"
@@ -25,6 +27,7 @@
 #include "admin/traffic_api.h"
 #include "admin/volume_api.h"
 #include "common/config_file.h"
+#include "io/system_random.h"
 
 namespace vdarray {
 namespace {
@@ -57,12 +60,45 @@ public:
     }
 
     Result<Json> add_host(const ApiRequest& request) {
-        RETURN_IF_ERROR(check_field_names(request.body, {"name", "nqn", "addresses"}));
+        RETURN_IF_ERROR(check_field_names(request.body, {"name", "nqn", "addresses", "multi_conn"}));
         const std::string name = request.body.at("name");
         const std::string nqn = request.body.value("nqn", "");
         const auto addresses = request.body.value("addresses", std::vector<std::string>());
-        const auto update = [=](Catalog& catalog) { return vdarray::add_host(catalog, name, nqn, addresses); };
+        const bool allows_multi_conn = request.body.value("multi_conn", false);
+        const auto update = [=](Catalog& catalog) {
+            RETURN_IF_ERROR(vdarray::add_host(catalog, name, nqn, addresses));
+            return set_multi_conn(catalog, name, allows_multi_conn);
+        };
         return describe_one_host(change_catalog(controller_, request, update, make_resource_scope({name})), name);
+    }
+
+    Result<Json> change_host(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"multi_conn"}));
+        const auto update = [name = request.name, is_allowed = request.body.at("multi_conn").get<bool>()](
+                                Catalog& catalog) { return set_multi_conn(catalog, name, is_allowed); };
+        return describe_one_host(change_catalog(controller_, request, update), request.name);
+    }
+
+    Result<Json> list_sessions(const ApiRequest& /*request*/) {
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        return describe_sessions(**catalog, (*catalog)->nbd_sessions);
+    }
+
+    Result<Json> clear_sessions(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"client", "volumes"}));
+        const std::string client = request.body.at("client");
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const Result<SessionTable> sessions =
+            select_outdated_sessions(**catalog, client, request.body.value("volumes", std::vector<std::string>()));
+        RETURN_IF_ERROR(sessions.status());
+        const auto update = [sessions = *sessions](Catalog& edited) {
+            vdarray::clear_sessions(edited, sessions);
+            return Status();
+        };
+        RETURN_IF_ERROR(change_catalog(controller_, request, update, make_session_scope(*sessions)).status());
+        return describe_sessions(**catalog, *sessions);
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
@@ -102,9 +138,8 @@ public:
     Result<Json> add_hold(const ApiRequest& request) {
         RETURN_IF_ERROR(check_field_names(request.body, {"name"}));
         const std::string name = request.body.at("name");
-        // The time is read with the catalog, so that every deletion that the hold lacks precedes it.
-        const auto update = [name](Catalog& catalog) {
-            return vdarray::add_hold(catalog, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
+        const auto update = [name, id = SystemRandom().generate_id()](Catalog& catalog) {
+            return vdarray::add_hold(catalog, id, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
         };
         return describe_all_holds(change_catalog(controller_, request, update, make_resource_scope({name})));
     }
@@ -174,13 +209,12 @@ public:
 
     Result<Json> force_takeover(const ApiRequest& request) {
         RETURN_IF_ERROR(run_local_command(request, absl::OkStatus));
-        // The command lasts for some seconds, so it would otherwise apply to a failure that has not happened yet.
-        if (get_status(request)->at("can_force_takeover") == false) {
-            return make_error(StatusCode::kFailedPrecondition,
-                              "a forced takeover would bring no shard back; `vdarray status` shows the next action");
-        }
+        RETURN_IF_ERROR(check_field_names(request.body, {"drop_later_writes"}));
+        const Result<ForceTakeover> command =
+            plan_forced_takeover(controller_.get_view().status, request.body.value("drop_later_writes", false));
+        RETURN_IF_ERROR(command.status());
         spdlog::warn("admin API: forcing the takeovers that wait for all 7 drives or for the bucket");
-        controller_.force_takeover(ForceMode::kAcceptDataLoss);
+        controller_.force_takeover(*command);
         return Json::object();
     }
 
@@ -277,7 +311,7 @@ private:
                               array.config->drives[index].name);
         }
         RETURN_IF_ERROR(wait_for_other_bucket());
-        controller_.force_takeover(ForceMode::kSkipBucket);
+        controller_.force_takeover({ForceMode::kSkipBucket});
         // Each read waits for a few failure timeouts.
         constexpr int kAttemptCount = 3;
         for (int attempt_count = 1;; ++attempt_count) {
@@ -296,32 +330,36 @@ private:
 struct Route {
     HttpMethod method;
     const char* path;
+    Precondition precondition;
     Result<Json> (ControllerApi::*handler)(const ApiRequest&);
 };
 
 constexpr Route kRoutes[] = {
-    {HttpMethod::kGet, "/v1/status", &ControllerApi::get_status},
-    {HttpMethod::kGet, "/v1/config", &ControllerApi::get_config},
-    {HttpMethod::kGet, "/v1/hosts", &ControllerApi::list_hosts},
-    {HttpMethod::kGet, "/v1/hosts/{name}", &ControllerApi::get_host},
-    {HttpMethod::kGet, "/v1/verifications/{name}", &ControllerApi::get_verification},
-    {HttpMethod::kGet, "/v1/holds", &ControllerApi::list_holds},
-    {HttpMethod::kPost, "/v1/holds", &ControllerApi::add_hold},
-    {HttpMethod::kDelete, "/v1/holds/{name}", &ControllerApi::release_hold},
-    {HttpMethod::kPost, "/v1/array/expand", &ControllerApi::expand_array},
+    {HttpMethod::kGet, "/v1/status", Precondition::kNone, &ControllerApi::get_status},
+    {HttpMethod::kGet, "/v1/config", Precondition::kNone, &ControllerApi::get_config},
+    {HttpMethod::kGet, "/v1/hosts", Precondition::kNone, &ControllerApi::list_hosts},
+    {HttpMethod::kGet, "/v1/hosts/{name}", Precondition::kNone, &ControllerApi::get_host},
+    {HttpMethod::kGet, "/v1/verifications/{name}", Precondition::kNone, &ControllerApi::get_verification},
+    {HttpMethod::kGet, "/v1/nbd-sessions", Precondition::kNone, &ControllerApi::list_sessions},
+    {HttpMethod::kGet, "/v1/holds", Precondition::kNone, &ControllerApi::list_holds},
+    {HttpMethod::kPost, "/v1/holds", Precondition::kNone, &ControllerApi::add_hold},
+    {HttpMethod::kDelete, "/v1/holds/{name}", Precondition::kBaseVersion, &ControllerApi::release_hold},
+    {HttpMethod::kPost, "/v1/array/expand", Precondition::kBaseVersion, &ControllerApi::expand_array},
 };
 
 // The failover of a database needs the changes of hosts and grants.
 constexpr Route kRecoveryRoutes[] = {
-    {HttpMethod::kPost, "/v1/hosts", &ControllerApi::add_host},
-    {HttpMethod::kDelete, "/v1/hosts/{name}", &ControllerApi::remove_host},
-    {HttpMethod::kPost, "/v1/hosts/{name}/grant", &ControllerApi::set_grants<true>},
-    {HttpMethod::kPost, "/v1/hosts/{name}/revoke", &ControllerApi::set_grants<false>},
-    {HttpMethod::kPost, "/v1/verifications", &ControllerApi::start_verification},
-    {HttpMethod::kPost, "/v1/array/adopt-bucket", &ControllerApi::adopt_bucket},
-    {HttpMethod::kPost, "/v1/controller/drain", &ControllerApi::set_draining<true>},
-    {HttpMethod::kPost, "/v1/controller/resume", &ControllerApi::set_draining<false>},
-    {HttpMethod::kPost, "/v1/controller/force-takeover", &ControllerApi::force_takeover},
+    {HttpMethod::kPost, "/v1/hosts", Precondition::kNone, &ControllerApi::add_host},
+    {HttpMethod::kDelete, "/v1/hosts/{name}", Precondition::kBaseVersion, &ControllerApi::remove_host},
+    {HttpMethod::kPost, "/v1/hosts/{name}/grant", Precondition::kBaseVersion, &ControllerApi::set_grants<true>},
+    {HttpMethod::kPost, "/v1/hosts/{name}/revoke", Precondition::kBaseVersion, &ControllerApi::set_grants<false>},
+    {HttpMethod::kPatch, "/v1/hosts/{name}", Precondition::kBaseVersion, &ControllerApi::change_host},
+    {HttpMethod::kPost, "/v1/nbd-sessions/clear", Precondition::kBaseVersion, &ControllerApi::clear_sessions},
+    {HttpMethod::kPost, "/v1/verifications", Precondition::kNone, &ControllerApi::start_verification},
+    {HttpMethod::kPost, "/v1/array/adopt-bucket", Precondition::kBaseVersionAndStatus, &ControllerApi::adopt_bucket},
+    {HttpMethod::kPost, "/v1/controller/drain", Precondition::kBaseStatus, &ControllerApi::set_draining<true>},
+    {HttpMethod::kPost, "/v1/controller/resume", Precondition::kBaseStatus, &ControllerApi::set_draining<false>},
+    {HttpMethod::kPost, "/v1/controller/force-takeover", Precondition::kBaseStatus, &ControllerApi::force_takeover},
 };
 
 }  // namespace
@@ -330,13 +368,14 @@ void add_controller_routes(HttpServer& server, const Config& config, ControllerI
                            BlockingController& controller, Metrics& metrics) {
     const auto api = std::make_shared<ControllerApi>(config, index, controller);
     for (const Route& route : kRoutes) {
-        server.add_api_route(route.method, route.path, std::bind_front(route.handler, api));
+        server.add_api_route(route.method, route.path, route.precondition, std::bind_front(route.handler, api));
     }
     for (const Route& route : kRecoveryRoutes)
-        server.add_recovery_route(route.path, std::bind_front(route.handler, api), route.method);
+        server.add_recovery_route(route.method, route.path, route.precondition, std::bind_front(route.handler, api));
     const auto events = std::make_shared<EventService>(config, index, controller);
     server.set_access_control(std::bind_front(find_token_user, std::ref(controller)), events);
-    server.add_api_route(HttpMethod::kGet, "/v1/events", std::bind_front(&EventService::list_events, events));
+    server.add_api_route(HttpMethod::kGet, "/v1/events", Precondition::kNone,
+                         std::bind_front(&EventService::list_events, events));
     add_volume_routes(server, config, controller);
     add_volume_group_routes(server, controller);
     add_snapshot_routes(server, controller);

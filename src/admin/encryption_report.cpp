@@ -40,7 +40,7 @@ uint64_t count_plaintext_bytes(const Config& config, const ArrayStatus& status, 
 std::vector<std::string> list_plaintext_holds(const Catalog& catalog) {
     std::vector<std::string> names;
     for (const auto& [id, hold] : catalog.holds) {
-        if (catalog.encryption.can_hold_have_plaintext(id)) names.push_back(hold.name);
+        if (catalog.encryption.can_hold_have_plaintext(hold.catalog_version)) names.push_back(hold.name);
     }
     return names;
 }

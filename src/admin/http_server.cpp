@@ -84,7 +84,10 @@ Status read_integer_header(const httplib::Request& request, const char* name, st
 
 Status read_preconditions(const httplib::Request& request, ApiRequest& arguments) {
     RETURN_IF_ERROR(read_integer_header(request, kBaseVersionHeader, "catalog_version", arguments.base_version));
-    return read_integer_header(request, kBaseStatusHeader, "status_id", arguments.base_status_id);
+    RETURN_IF_ERROR(read_integer_header(request, kBaseStatusHeader, "status_id", arguments.base_status_id));
+    if (!request.has_param("id") || absl::SimpleAtoi(request.get_param_value("id"), &arguments.id.emplace())) return {};
+    return make_error(StatusCode::kInvalidArgument, "id is {:?}; use a non-negative integer",
+                      request.get_param_value("id"));
 }
 
 ApiRequest parse_target(const httplib::Request& request) {
@@ -235,34 +238,39 @@ void HttpServer::handle_protocol_error(const httplib::Request& request, httplib:
     record_refusal(request, arguments, absl::InvalidArgumentError(message)).IgnoreError();
 }
 
-Result<Json> HttpServer::serve_change(const httplib::Request& request, const std::string& path, const Handler& handler,
-                                      bool is_recovery) const {
-    ApiRequest arguments = parse_target(request);
+Status HttpServer::admit_change(const httplib::Request& request, const Route& route, ApiRequest& arguments) const {
     const Result<AdminUser> user = authenticate(request);
-    if (!user.ok()) return record_refusal(request, arguments, user.status());
+    RETURN_IF_ERROR(user.status());
     arguments.user = user->name;
     const Result<Json> body = parse_body(request);
     if (body.ok()) arguments.body = *body;
-    if (const Status status = authorize_change(*user, request.method + ' ' + path, arguments.body); !status.ok())
-        return record_refusal(request, arguments, status);
-    if (!body.ok()) return record_refusal(request, arguments, body.status());
-    if (const Status status = read_preconditions(request, arguments); !status.ok())
-        return record_refusal(request, arguments, status);
+    RETURN_IF_ERROR(authorize_change(*user, request.method + ' ' + route.path, arguments.body));
+    RETURN_IF_ERROR(body.status());
+    return read_preconditions(request, arguments);
+}
+
+void HttpServer::serve_change(const httplib::Request& request, const Route& route, httplib::Response& response) const {
+    ApiRequest arguments = parse_target(request);
+    if (const Status status = admit_change(request, route, arguments); !status.ok())
+        return set_result(response, record_refusal(request, arguments, status));
+    if (const Status status = check_precondition(route.precondition, arguments); !status.ok()) {
+        set_result(response, record_refusal(request, arguments, status));
+        response.status = 428;
+        return;
+    }
     const auto make_change = [&]() -> Result<Json> {
         // Storing the record has brought a catalog that was outdated up to date.
         RETURN_IF_ERROR(authenticate(request).status());
-        return catch_json_errors([&] { return handler(arguments); });
+        return catch_json_errors([&] { return route.handler(arguments); });
     };
-    return audit_log_->run_change(describe_request(request, arguments), is_recovery, make_change);
+    set_result(response, audit_log_->run_change(describe_request(request, arguments), route.is_recovery, make_change));
 }
 
-void HttpServer::add_route(HttpMethod method, const std::string& path, Handler handler, bool is_recovery) {
-    const std::string pattern = absl::StrReplaceAll(path, {{"{name}", "([^/]{1,256})"}});
-    const httplib::Server::Handler serve = [this, method, path, is_recovery, handler = std::move(handler)](
-                                               const auto& request, auto& response) {
-        set_result(response, method == HttpMethod::kGet
-                                 ? catch_json_errors([&] { return handler(parse_target(request)); })
-                                 : serve_change(request, path, handler, is_recovery));
+void HttpServer::add_route(HttpMethod method, const Route& route) {
+    const std::string pattern = absl::StrReplaceAll(route.path, {{"{name}", "([^/]{1,256})"}});
+    const httplib::Server::Handler serve = [this, method, route](const auto& request, auto& response) {
+        if (method != HttpMethod::kGet) return serve_change(request, route, response);
+        set_result(response, catch_json_errors([&] { return route.handler(parse_target(request)); }));
     };
     if (method == HttpMethod::kGet) server_->Get(pattern, serve);
     if (method == HttpMethod::kPost) server_->Post(pattern, serve);
@@ -270,12 +278,13 @@ void HttpServer::add_route(HttpMethod method, const std::string& path, Handler h
     if (method == HttpMethod::kDelete) server_->Delete(pattern, serve);
 }
 
-void HttpServer::add_api_route(HttpMethod method, const std::string& path, Handler handler) {
-    add_route(method, path, std::move(handler), /*is_recovery=*/false);
+void HttpServer::add_api_route(HttpMethod method, const std::string& path, Precondition precondition, Handler handler) {
+    add_route(method, {path, precondition, std::move(handler)});
 }
 
-void HttpServer::add_recovery_route(const std::string& path, Handler handler, HttpMethod method) {
-    add_route(method, path, std::move(handler), /*is_recovery=*/true);
+void HttpServer::add_recovery_route(HttpMethod method, const std::string& path, Precondition precondition,
+                                    Handler handler) {
+    add_route(method, {path, precondition, std::move(handler), /*is_recovery=*/true});
 }
 
 // A drive cannot check a named token, and ignores it, so that one scrape configuration serves every node.

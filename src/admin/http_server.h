@@ -6,6 +6,7 @@
 #include "admin/api_request.h"
 #include "admin/audit_log.h"
 #include "admin/http_transport.h"
+#include "admin/precondition.h"
 #include "admin/roles.h"
 
 namespace httplib {
@@ -42,9 +43,9 @@ public:
     // Without this call, only the built-in token is valid, and requests are recorded only in the node's log.
     void set_access_control(UserFinder find_user, std::shared_ptr<AuditLog> audit_log);
     // A Json::exception from `handler` is reported as a malformed request.
-    void add_api_route(HttpMethod method, const std::string& path, Handler handler);
+    void add_api_route(HttpMethod method, const std::string& path, Precondition precondition, Handler handler);
     // Adds a change that can be needed during an outage. It also runs while its record cannot be stored yet.
-    void add_recovery_route(const std::string& path, Handler handler, HttpMethod method = HttpMethod::kPost);
+    void add_recovery_route(HttpMethod method, const std::string& path, Precondition precondition, Handler handler);
     // A request needs no token, but one with a wrong token is refused.
     void add_public_document(const std::string& path, const std::string& content_type,
                              std::function<std::string(bool is_authenticated)> make_content);
@@ -52,14 +53,22 @@ public:
     Status run();
 
 private:
+    struct Route {
+        std::string path;
+        Precondition precondition;
+        Handler handler;
+        bool is_recovery = false;
+    };
+
     HttpServer(std::unique_ptr<httplib::Server> server, std::string token);
     Status bind_port(const Address& address);
 
-    void add_route(HttpMethod method, const std::string& path, Handler handler, bool is_recovery);
+    void add_route(HttpMethod method, const Route& route);
     bool needs_token(const httplib::Request& request) const;
     Result<AdminUser> authenticate(const httplib::Request& request) const;
-    Result<Json> serve_change(const httplib::Request& request, const std::string& path, const Handler& handler,
-                              bool is_recovery) const;
+    // Authenticates and authorizes the request, and completes `arguments`.
+    Status admit_change(const httplib::Request& request, const Route& route, ApiRequest& arguments) const;
+    void serve_change(const httplib::Request& request, const Route& route, httplib::Response& response) const;
     // Returns `reason`.
     Status record_refusal(const httplib::Request& request, const ApiRequest& arguments, Status reason) const;
     void handle_protocol_error(const httplib::Request& request, httplib::Response& response) const;

@@ -52,13 +52,15 @@ Result<Json> rotate_key(BlockingController& controller, const ApiRequest& reques
 }  // namespace
 
 void add_key_rotation_route(HttpServer& server, BlockingController& controller) {
-    server.add_api_route(HttpMethod::kPost, "/v1/array/rotate-key", std::bind_front(rotate_key, std::ref(controller)));
+    server.add_api_route(HttpMethod::kPost, "/v1/array/rotate-key", Precondition::kBaseVersion,
+                         std::bind_front(rotate_key, std::ref(controller)));
 }
 
 void add_secret_rotation_routes(HttpServer& server, const Config& config, NodeDirectory& directory) {
-    server.add_recovery_route("/v1/node/load-secret",
+    server.add_recovery_route(HttpMethod::kPost, "/v1/node/load-secret", Precondition::kNone,
                               std::bind_front(load_secret, config.array.secret_file, std::ref(directory)));
-    server.add_recovery_route("/v1/node/retire-secrets", std::bind_front(retire_other_secrets, std::ref(directory)));
+    server.add_recovery_route(HttpMethod::kPost, "/v1/node/retire-secrets", Precondition::kNone,
+                              std::bind_front(retire_other_secrets, std::ref(directory)));
 }
 
 }  // namespace vdarray

@@ -252,16 +252,16 @@ Result<Json> delete_schedule(BlockingController& controller, const ApiRequest& r
 }  // namespace
 
 void add_snapshot_routes(HttpServer& server, BlockingController& controller) {
-    const auto add_route = [&](HttpMethod method, const char* path, auto handler) {
-        server.add_api_route(method, path, std::bind_front(handler, std::ref(controller)));
+    const auto add_route = [&](HttpMethod method, const char* path, Precondition precondition, auto handler) {
+        server.add_api_route(method, path, precondition, std::bind_front(handler, std::ref(controller)));
     };
-    add_route(HttpMethod::kGet, "/v1/snapshots", list_snapshots);
-    add_route(HttpMethod::kPost, "/v1/snapshots", create_snapshot);
-    add_route(HttpMethod::kDelete, "/v1/snapshots/{name}", delete_named_snapshot);
-    add_route(HttpMethod::kPost, "/v1/snapshots/{name}/lock", lock_named_snapshot);
-    add_route(HttpMethod::kGet, "/v1/schedules", list_schedules);
-    add_route(HttpMethod::kPost, "/v1/schedules", add_schedule);
-    add_route(HttpMethod::kDelete, "/v1/schedules/{name}", delete_schedule);
+    add_route(HttpMethod::kGet, "/v1/snapshots", Precondition::kNone, list_snapshots);
+    add_route(HttpMethod::kPost, "/v1/snapshots", Precondition::kNone, create_snapshot);
+    add_route(HttpMethod::kDelete, "/v1/snapshots/{name}", Precondition::kBaseVersion, delete_named_snapshot);
+    add_route(HttpMethod::kPost, "/v1/snapshots/{name}/lock", Precondition::kBaseVersion, lock_named_snapshot);
+    add_route(HttpMethod::kGet, "/v1/schedules", Precondition::kNone, list_schedules);
+    add_route(HttpMethod::kPost, "/v1/schedules", Precondition::kBaseVersion, add_schedule);
+    add_route(HttpMethod::kDelete, "/v1/schedules/{name}", Precondition::kBaseVersion, delete_schedule);
 }
 
 Json describe_snapshots(BlockingController& controller, const Catalog& catalog, VolumeId volume) {

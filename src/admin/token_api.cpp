@@ -121,10 +121,12 @@ Result<std::optional<AdminUser>> find_token_user(BlockingController& controller,
 }
 
 void add_token_routes(HttpServer& server, BlockingController& controller) {
-    server.add_api_route(HttpMethod::kGet, "/v1/tokens", std::bind_front(list_tokens, std::ref(controller)));
-    server.add_api_route(HttpMethod::kPost, "/v1/tokens", std::bind_front(create_token, std::ref(controller)));
-    server.add_recovery_route("/v1/tokens/{name}", std::bind_front(revoke_token, std::ref(controller)),
-                              HttpMethod::kDelete);
+    server.add_api_route(HttpMethod::kGet, "/v1/tokens", Precondition::kNone,
+                         std::bind_front(list_tokens, std::ref(controller)));
+    server.add_api_route(HttpMethod::kPost, "/v1/tokens", Precondition::kNone,
+                         std::bind_front(create_token, std::ref(controller)));
+    server.add_recovery_route(HttpMethod::kDelete, "/v1/tokens/{name}", Precondition::kBaseVersion,
+                              std::bind_front(revoke_token, std::ref(controller)));
 }
 
 }  // namespace vdarray

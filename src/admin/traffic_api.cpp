@@ -124,10 +124,12 @@ Task<> back_up_history(ControllerNode& node) {
 
 void add_traffic_routes(HttpServer& server, BlockingController& controller) {
     controller.spawn_task(back_up_history(controller.get_node()));
-    server.add_api_route(HttpMethod::kGet, "/v1/history", std::bind_front(get_history, std::ref(controller)));
-    server.add_api_route(HttpMethod::kGet, "/v1/volume-statistics",
+    server.add_api_route(HttpMethod::kGet, "/v1/history", Precondition::kNone,
+                         std::bind_front(get_history, std::ref(controller)));
+    server.add_api_route(HttpMethod::kGet, "/v1/volume-statistics", Precondition::kNone,
                          std::bind_front(list_volume_statistics, std::ref(controller)));
-    server.add_api_route(HttpMethod::kGet, "/v1/volumes/{name}", std::bind_front(show_volume, std::ref(controller)));
+    server.add_api_route(HttpMethod::kGet, "/v1/volumes/{name}", Precondition::kNone,
+                         std::bind_front(show_volume, std::ref(controller)));
 }
 
 void export_volume_metrics(BlockingController& controller, ControllerIndex index, const BlockingController::View& view,

@@ -154,7 +154,7 @@ public:
     }
 
     Result<Json> delete_volume(const ApiRequest& request) {
-        RETURN_IF_ERROR(request.check_parameter_names({"force", "purge"}));
+        RETURN_IF_ERROR(request.check_parameter_names({"force", "purge", "id"}));
         const bool should_purge = request.get_parameter("purge") == "true";
         const Result<CatalogSnapshot> catalog = controller_.read_catalog();
         RETURN_IF_ERROR(catalog.status());
@@ -167,6 +167,10 @@ public:
                               get_message(volume.status()));
         }
         RETURN_IF_ERROR(volume.status());
+        if (request.id && *request.id != (*volume)->id) {
+            return make_error(StatusCode::kAborted, "volume {} has id {}, not {}; nothing was deleted", request.name,
+                              (*volume)->id, *request.id);
+        }
         if (!request.is_forced)
             RETURN_IF_ERROR(check_are_detached(controller_, list_volume_and_snapshots(**catalog, **volume)));
         const auto update = [id = (*volume)->id, should_purge,
@@ -288,20 +292,23 @@ private:
 
 void add_volume_routes(HttpServer& server, const Config& config, BlockingController& controller) {
     const auto api = std::make_shared<VolumeApi>(config, controller);
-    const auto add_route = [&](HttpMethod method, const char* path, auto handler) {
-        server.add_api_route(method, path, std::bind_front(handler, api));
+    const auto add_route = [&](HttpMethod method, const char* path, Precondition precondition, auto handler) {
+        server.add_api_route(method, path, precondition, std::bind_front(handler, api));
     };
-    add_route(HttpMethod::kGet, "/v1/volumes", &VolumeApi::list_volumes);
-    add_route(HttpMethod::kPost, "/v1/volumes", &VolumeApi::create_volumes);
-    add_route(HttpMethod::kPatch, "/v1/volumes/{name}", &VolumeApi::change_volume);
-    add_route(HttpMethod::kDelete, "/v1/volumes/{name}", &VolumeApi::delete_volume);
-    add_route(HttpMethod::kPost, "/v1/clones", &VolumeApi::clone_snapshot);
-    add_route(HttpMethod::kPost, "/v1/rollbacks", &VolumeApi::roll_back_volumes);
-    add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/clone", &VolumeApi::clone_volume_group);
-    add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/rollback", &VolumeApi::roll_back_volume_group);
-    add_route(HttpMethod::kGet, "/v1/deleted-volumes", &VolumeApi::list_deleted_volumes);
-    server.add_recovery_route("/v1/deleted-volumes/{name}/undelete", std::bind_front(&VolumeApi::undelete_volume, api));
-    add_route(HttpMethod::kDelete, "/v1/deleted-volumes/{name}", &VolumeApi::purge_deleted_volume);
+    add_route(HttpMethod::kGet, "/v1/volumes", Precondition::kNone, &VolumeApi::list_volumes);
+    add_route(HttpMethod::kPost, "/v1/volumes", Precondition::kNone, &VolumeApi::create_volumes);
+    add_route(HttpMethod::kPatch, "/v1/volumes/{name}", Precondition::kBaseVersion, &VolumeApi::change_volume);
+    add_route(HttpMethod::kDelete, "/v1/volumes/{name}", Precondition::kBaseVersionOrId, &VolumeApi::delete_volume);
+    add_route(HttpMethod::kPost, "/v1/clones", Precondition::kNone, &VolumeApi::clone_snapshot);
+    add_route(HttpMethod::kPost, "/v1/rollbacks", Precondition::kBaseVersion, &VolumeApi::roll_back_volumes);
+    add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/clone", Precondition::kNone, &VolumeApi::clone_volume_group);
+    add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/rollback", Precondition::kBaseVersion,
+              &VolumeApi::roll_back_volume_group);
+    add_route(HttpMethod::kGet, "/v1/deleted-volumes", Precondition::kNone, &VolumeApi::list_deleted_volumes);
+    server.add_recovery_route(HttpMethod::kPost, "/v1/deleted-volumes/{name}/undelete", Precondition::kBaseVersion,
+                              std::bind_front(&VolumeApi::undelete_volume, api));
+    add_route(HttpMethod::kDelete, "/v1/deleted-volumes/{name}", Precondition::kBaseVersionOrId,
+              &VolumeApi::purge_deleted_volume);
 }
 
 }  // namespace vdarray

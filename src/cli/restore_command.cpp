@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include "cli/hold_history.h"
 #include "cli/output.h"
 #include "common/unix_time.h"
 #include "local/array_setup.h"
@@ -11,9 +10,16 @@
 namespace vdarray {
 namespace {
 
-std::string format_array_id(ArrayId array_id) { return fmt::format("{:016x}", array_id); }
+constexpr std::string_view kSeparateInstantsWarning =
+    "volumes of different shards do not share an instant, so a database that spans them can be inconsistent";
+
+std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
 
 Json describe_hold(const RestorePoint& point) { return point.hold ? Json(point.hold->get_qualified_name()) : Json(); }
+
+Json describe_instant(const RestorePoint& point) {
+    return point.instant_ms ? Json(format_unix_time(*point.instant_ms)) : Json();
+}
 
 Json describe_volumes(const RestorePoint& point) {
     Json volumes = Json::array();
@@ -40,6 +46,11 @@ void print_volumes(const RestorePoint& point) {
     if (const std::vector<std::string>& names = point.omitted_views.volume_names; !names.empty()) {
         fmt::print("Volumes that are not in the restore point: {}\n", fmt::join(names, ", "));
     }
+    if (point.instant_ms) {
+        fmt::print("\nAll volumes are from one instant, {}.\n", format_unix_time(*point.instant_ms));
+    } else {
+        fmt::print("\nNote that {}.\n", kSeparateInstantsWarning);
+    }
 }
 
 std::vector<std::string> list_token_names(const Catalog& catalog) {
@@ -54,10 +65,12 @@ Json describe_restored_array(const RestoredArray& array) {
     for (const InspectedShard& shard : array.source.shards) {
         shards.push_back({{"shard", shard.root.shard}, {"sequence", shard.root.checkpoint.flushed_sequence}});
     }
-    return {{"array_id", format_array_id(array.catalog.array_id)},
-            {"source_array_id", format_array_id(array.catalog.restore.source_id)},
+    return {{"array_id", format_id(array.catalog.array_id)},
+            {"source_array_id", format_id(array.catalog.restore.source_id)},
             {"source_bucket", array.source.bucket},
             {"hold", describe_hold(array.source)},
+            {"timeline_id", format_id(array.source.timeline_id)},
+            {"instant", describe_instant(array.source)},
             {"is_drill", array.catalog.restore.is_drill},
             {"is_source_running", array.is_source_running},
             {"missing_strip_count", array.source.count_missing_strips()},
@@ -74,22 +87,26 @@ void print_restored_array(const RestoredArray& array) {
     print_volumes(array.source);
     fmt::print("\nRestored array {:016x} as the new array {:016x}. Start the controllers.\n", restore.source_id,
                array.catalog.array_id);
+    const std::string newest_state = array.source.instant_ms ? "the newest restore point" : "each shard's newest root";
     fmt::print("The data is that of {} in the bucket of [{}].\n",
-               array.source.hold ? "hold " + array.source.hold->get_qualified_name() : "the newest restore point",
+               array.source.hold ? "hold " + array.source.hold->get_qualified_name() : newest_state,
                array.source.bucket);
+    if (array.source.has_later_shards) {
+        fmt::print(
+            "Some shards have later writes. To get them, although the volumes then do not share an instant,\n"
+            "repeat this command with --newest-shards before you start the controllers.\n");
+    }
     if (!restore.needed_source_ids.empty()) {
         fmt::print(
             "Keep the objects of array {:016x} until `vdarray status` says that the source is no longer needed.\n",
             fmt::join(restore.needed_source_ids, ", "));
     }
-    if (array.is_source_running) {
+    if (restore.is_drill) {
+        fmt::print("This is a drill, whose volumes have new NVMe identifiers.\n");
+    } else {
         fmt::print(
-            "The source is running, so this is a drill, whose volumes have new NVMe identifiers. To replace the\n"
-            "source instead, stop its controllers and repeat this command before you start the new ones.\n");
-    } else if (!restore.is_drill) {
-        fmt::print(
-            "The volumes keep their NVMe identifiers. If the source is to run again, repeat this command with "
-            "--drill.\n");
+            "The volumes keep their NVMe identifiers. If the source is to run again, repeat this command with\n"
+            "--drill in place of --replace-source before you start the controllers.\n");
     }
 }
 
@@ -98,8 +115,8 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     RETURN_IF_ERROR(config.status());
     const Result<RestoredArray> array = run_restore_array(*config, options);
     RETURN_IF_ERROR(array.status());
-    if (const Status status = array->source.check_is_newest(); !status.ok())
-        fmt::print(stderr, "warning: {}\n", get_message(status));
+    if (!array->source.omission.ok()) fmt::print(stderr, "warning: {}\n", get_message(array->source.omission));
+    if (is_json && !array->source.instant_ms) fmt::print(stderr, "warning: {}\n", kSeparateInstantsWarning);
     if (!array->catalog.tokens.empty()) {
         fmt::print(stderr,
                    "warning: the new array accepts these tokens, even one whose revocation the bucket lacks: {}\n",
@@ -108,7 +125,7 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
         return shard.root.checkpoint.catalog_version > array->source.catalog.version;
     };
-    if (array->source.is_catalog_copy_absent || std::ranges::any_of(array->source.shards, is_newer_than_catalog)) {
+    if (!array->source.instant_ms && std::ranges::any_of(array->source.shards, is_newer_than_catalog)) {
         fmt::print(stderr,
                    "warning: the bucket lacks the source's last catalog, so its last new volumes, sizes and grants can "
                    "be missing\n");
@@ -117,7 +134,7 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
         if (!shard.is_root_copy_absent) continue;
         fmt::print(stderr,
                    "warning: the bucket lacks the root copy of shard {}, whose volumes are restored from the last "
-                   "hold, as of {}\n",
+                   "restore point or hold, as of {}\n",
                    shard.root.shard, format_unix_time(shard.root.checkpoint.restore_point_ms));
     }
     is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array))) : print_restored_array(*array);
@@ -129,7 +146,7 @@ Status check_is_whole(const RestorePoint& point) {
         return make_error(StatusCode::kDataLoss, "volumes of array {:016x} with missing data: {}",
                           point.catalog.array_id, fmt::join(names, ", "));
     }
-    RETURN_IF_ERROR(point.check_is_newest());
+    RETURN_IF_ERROR(point.omission);
     if (point.count_missing_strips() == 0) return {};
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks {} strip(s) but no data; volumes with missing redundancy: {}",
@@ -137,28 +154,13 @@ Status check_is_whole(const RestorePoint& point) {
                       format_cell(point.list_volume_names(&InspectedVolume::is_degraded)));
 }
 
-// Qualified names of one name sort by time.
-Status check_is_last_hold(std::span<const RestorePoint> points, const std::string& name) {
-    std::string verified_name;
-    std::string last_name;
-    for (const RestorePoint& point : points) {
-        if (!point.hold || point.hold->name != name) continue;
-        verified_name = std::max(verified_name, point.hold->get_qualified_name());
-        const ArrayId array_id = point.catalog.array_id;
-        for (const ArrayId id : {array_id, point.catalog_root.lineage.get_origin_id(array_id)})
-            last_name = std::max(last_name, find_last_hold(format_array_id(id), name));
-    }
-    if (last_name.empty() && !verified_name.empty()) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "this user has not created hold {} on this host, and so cannot tell whether the bucket lacks "
-                          "holds of that name that are later. Give the qualified name that `array hold` printed, or "
-                          "verify the bucket's newest one with --hold {}",
-                          name, verified_name);
-    }
-    if (last_name <= verified_name) return {};
-    return make_error(StatusCode::kNotFound,
-                      "the bucket lacks hold {}; to verify the earlier one that it has, use --hold {}", last_name,
-                      verified_name);
+// A copy that has not received the last hold of a name cannot show that it lacks one.
+Status check_hold_name_is_qualified(const std::string& name) {
+    if (name.empty() || name.find('@') != std::string::npos) return {};
+    return make_error(StatusCode::kInvalidArgument,
+                      "--hold {0} could verify an earlier hold of that name in an outdated copy; use --hold {0}@TIME, "
+                      "the qualified name that `vdarray array hold` printed and `vdarray array holds --json` lists",
+                      name);
 }
 
 Json describe_verification(const RestorePoint& point) {
@@ -166,11 +168,13 @@ Json describe_verification(const RestorePoint& point) {
     for (const InspectedShard& shard : point.shards) segment_count += shard.segment_count;
     Json source_ids = Json::array();
     for (const ArrayId array_id : point.list_array_ids()) {
-        if (array_id != point.catalog.array_id) source_ids.push_back(format_array_id(array_id));
+        if (array_id != point.catalog.array_id) source_ids.push_back(format_id(array_id));
     }
-    return {{"array_id", format_array_id(point.catalog.array_id)},
+    return {{"array_id", format_id(point.catalog.array_id)},
             {"bucket", point.bucket},
             {"hold", describe_hold(point)},
+            {"timeline_id", format_id(point.timeline_id)},
+            {"instant", describe_instant(point)},
             {"segment_count", segment_count},
             {"missing_strip_count", point.count_missing_strips()},
             {"needed_source_ids", source_ids},
@@ -182,6 +186,7 @@ void print_verification(const RestorePoint& point) {
     print_table({{"Array", result.at("array_id")},
                  {"Bucket", fmt::format("[{}]", point.bucket)},
                  {"Hold", format_cell(result.at("hold"))},
+                 {"Timeline", result.at("timeline_id")},
                  {"Live segments", format_cell(result.at("segment_count"))},
                  {"Missing strips", format_cell(result.at("missing_strip_count"))},
                  {"Needs the objects of", format_cell(result.at("needed_source_ids"))}});
@@ -204,13 +209,34 @@ std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
     command.add_option("--hold", selection->hold_name, "Use the restore point of this hold instead of the newest")
         ->type_name("NAME")
         ->check(make_non_empty_check());
+    command.add_option("--bucket", selection->bucket, "Search only the bucket of this table of the configuration file")
+        ->type_name("TABLE")
+        ->check(CLI::IsMember({"object_store", "restore_source"}));
+    const auto parse_timeline_id = [selection](const std::string& text) {
+        if (absl::SimpleHexAtoi(text, &selection->timeline_id.emplace())) return;
+        throw CLI::ValidationError(fmt::format(
+            "timeline id {:?} is not valid; use the 16 hexadecimal digits that the command lists without --timeline",
+            text));
+    };
+    command
+        .add_option_function<std::string>("--timeline", parse_timeline_id,
+                                          "Needed if the bucket holds forks of the array")
+        ->type_name("ID");
+    command
+        .add_flag("--newest-shards", selection->uses_newest_shards,
+                  "Use each shard's newest state; the volumes then do not share an instant")
+        ->excludes("--hold");
+    command
+        .add_flag("--newest-complete", selection->skips_incomplete_points,
+                  "Use the newest restore point that lacks no data, however old")
+        ->excludes("--hold", "--newest-shards");
     return selection;
 }
 
 Status verify_bucket(const std::string& config_path, const ArraySelection& selection, bool reads_data, bool is_json) {
+    RETURN_IF_ERROR(check_hold_name_is_qualified(selection.hold_name));
     const Result<std::vector<RestorePoint>> points = run_inspect_bucket(config_path, selection, reads_data);
     RETURN_IF_ERROR(points.status());
-    RETURN_IF_ERROR(check_is_last_hold(*points, selection.hold_name));
     Status status;
     Json arrays = Json::array();
     for (const RestorePoint& point : *points) {
@@ -225,17 +251,24 @@ Status verify_bucket(const std::string& config_path, const ArraySelection& selec
 void add_restore_command(CLI::App& parent) {
     CLI::App& command =
         *parent.add_subcommand("restore", "Format blank drives as a new array with the volumes of one in a bucket");
-    command.footer("The source is only read. Writes that it had not flushed are not restored.");
+    command.footer("The source is only read. Writes after its newest restore point are not restored.");
     const auto config_path = std::make_shared<std::string>();
     add_config_option(command, *config_path);
     const auto selection = add_selection_options(command);
     const auto accepts_data_loss =
         add_flag(command, "--accept-data-loss",
                  "Continue if data is missing, or the source runs without --hold; reads of lost ranges then fail");
-    const auto is_drill =
-        add_flag(command, "--drill", "Give the volumes new NVMe identifiers; implied if the source is running");
+    const auto is_drill = add_flag(command, "--drill", "Give the volumes new NVMe identifiers, so the source can run");
+    const auto replaces_source =
+        add_flag(command, "--replace-source", "Keep the NVMe identifiers; the source must never run again");
+    command.get_option("--drill")->excludes("--replace-source");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
     set_action(command, [=] {
+        if (!*is_drill && !*replaces_source) {
+            return make_error(StatusCode::kInvalidArgument,
+                              "add --replace-source if the source will never run again, which keeps its NVMe "
+                              "identifiers, or --drill, which gives the volumes new ones");
+        }
         return restore_array_from_file(*config_path, {*selection, *accepts_data_loss, *is_drill}, *is_json);
     });
 }

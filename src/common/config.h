@@ -90,6 +90,7 @@ struct Config {
         // Lets a benchmark on several machines keep its logs in memory. Off, because a power failure then loses
         // acknowledged writes. See journal/enforced-caveats.md.
         bool allow_volatile_device = false;
+        bool allow_unknown_device = false;
     } log;
 
     struct Drive {
@@ -102,7 +103,7 @@ struct Config {
 
     struct Store {
         uint64_t strip_size = 8 * kMiB;
-        Duration flush_age = 30s;
+        Duration flush_age = 5s;
         uint64_t collection_step_size = 8 * kGiB;
     } store;
 

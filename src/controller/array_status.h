@@ -26,14 +26,12 @@ struct ShardLoad {
 };
 
 struct ShardHoldStatus {
-    std::vector<HoldId> taken_ids;      // A committed root records these holds.
-    std::vector<HoldId> damaged_ids;    // The bucket has lost a root or a strip of these holds.
-    std::vector<HoldId> partial_ids;    // See HeldRoot.
-    std::vector<HoldId> unlisted_ids;   // See UnlistedHolds.
+    std::vector<HoldId> taken_ids;      // This owner has verified these holds, and recorded them in its root.
+    std::vector<HoldId> damaged_ids;    // The bucket has lost the manifest, a root or a strip of these holds.
+    std::vector<HoldId> unlisted_ids;   // The bucket has these holds, and the catalog lacks them.
     std::vector<HoldId> unaudited_ids;  // This owner has not checked these holds since every shard took them.
-    std::vector<HoldId> waiting_ids;    // Those of `unaudited_ids` whose audit waits for the root of another shard.
 
-    VDARRAY_TAGGED_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids, unaudited_ids, waiting_ids)
+    VDARRAY_TAGGED_FIELDS(taken_ids, damaged_ids, unlisted_ids, unaudited_ids)
 };
 
 // What the requests of an open shard wait for.
@@ -65,6 +63,7 @@ struct ShardStatus {
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.
     bool has_inherited_records = false;
     uint8_t lagging_member_mask = 0;  // See Root::get_lagging_slots.
+    uint8_t slow_member_mask = 0;     // See SlowDriveDetector.
     uint32_t worker = 0;              // Of the owner.
     std::optional<ShardLoad> load;    // Absent until the owner has measured it.
     uint32_t log_drive_group = 0;     // From the catalog. Not sent to the peer.
@@ -73,8 +72,9 @@ struct ShardStatus {
     ShardHoldStatus holds;
     VolumeId lost_map_volume_limit = 0;  // See Lineage.
     ShardWait wait;
-    ArrayId origin_id = 0;        // See Lineage. Only the catalog shard reports it.
-    uint64_t snapshot_bytes = 0;  // See StoreStatus.
+    ArrayId origin_id = 0;                                // See Lineage. Only the catalog shard reports it.
+    std::vector<RestorePointKey> foreign_restore_points;  // Likewise. A fork of the array has uploaded them.
+    uint64_t snapshot_bytes = 0;                          // See StoreStatus.
 
     // The next two are meaningful during PlaintextStage::kInSegments.
     uint64_t plaintext_bytes = 0;       // In segments and unflushed records.
@@ -87,8 +87,8 @@ struct ShardStatus {
     VDARRAY_TAGGED_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes,
                           replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
-                          holds, lost_map_volume_limit, origin_id, snapshot_bytes, plaintext_bytes,
-                          is_plaintext_removed)
+                          holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
+                          snapshot_bytes, plaintext_bytes, is_plaintext_removed)
 };
 
 struct ControllerStatus {

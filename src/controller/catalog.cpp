@@ -3,7 +3,6 @@
 #include <isa-l/crc64.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "common/bytes.h"
 #include "common/checksum.h"
@@ -14,8 +13,10 @@
 namespace vdarray {
 namespace {
 
-// The key of Volume::client_generations that stores the hold id limit. It is not a valid client id.
+// The key of Volume::client_generations under which format version 3 stored Volume::legacy_hold_id_limit.
 constexpr const char* kHoldIdLimitKey = "";
+
+constexpr std::string_view kReadOnlyErrorPrefix = "the catalog is read-only: ";
 
 // A catalog of version 1 has no header, and starts with its array id, which is never 0.
 struct CatalogHeader {
@@ -39,11 +40,20 @@ HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const st
     if (entry == catalog.hosts.end() || !is_matching_host(*entry))
         entry = std::ranges::find_if(catalog.hosts, is_matching_host);
     if (entry == catalog.hosts.end()) return {.is_unrestricted = key.is_loopback};
-    return {entry->second.granted_volumes, false, entry->first, catalog.recent_grants};
+    return {entry->second.granted_volumes, false, entry->first, &entry->second};
 }
 
-auto find_first_later_grant(auto& grants, uint64_t catalog_version) {
-    return std::ranges::upper_bound(grants, catalog_version, {}, &RecentGrant::catalog_version);
+// Format version 3 stores an unconfirmed revocation among the grants, with bit 31 set in its volume id.
+void convert_flagged_revocations(Catalog& catalog) {
+    constexpr VolumeId kFlag = VolumeId{1} << 31;
+    for (auto& [name, host] : catalog.hosts) {
+        for (const VolumeId id : std::exchange(host.granted_volumes, {}))
+            ((id & kFlag) != 0 ? host.revoked_volumes : host.granted_volumes).push_back(id & ~kFlag);
+        for (const VolumeId id : host.revoked_volumes) {
+            if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end())
+                entry->second.has_revoked_grant = true;
+        }
+    }
 }
 
 bool is_topology_well_formed(const Topology& topology, size_t shard_count) {
@@ -81,6 +91,13 @@ Status validate_catalog(const Catalog& catalog) {
     return is_topology_well_formed(catalog.topology, catalog.shard_count) ? Status() : make_range_error("topology");
 }
 
+void convert_hold_id_limits(Catalog& catalog) {
+    for (auto& [id, volume] : catalog.volumes) {
+        if (const auto entry = volume.client_generations.extract(kHoldIdLimitKey))
+            volume.legacy_hold_id_limit = entry.mapped();
+    }
+}
+
 }  // namespace
 
 uint64_t hash_host_name(std::string_view name) {
@@ -97,31 +114,18 @@ std::string get_bucket_location(const Config& config) {
     return fmt::format("{}/{}", config.object_store.endpoint, config.object_store.bucket);
 }
 
-std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants, size_t max_size, size_t max_count) {
-    const size_t empty_entry_size = encode(RecentGrant{}).size();
-    std::vector<RecentGrant> kept_grants;
-    size_t size = 0;
-    for (const RecentGrant& grant : std::views::reverse(grants)) {
-        RecentGrant& kept_grant = kept_grants.emplace_back(RecentGrant{grant.catalog_version});
-        size += empty_entry_size + grant.host_name.size();
-        if (size > max_size || kept_grants.size() > max_count) break;
-        kept_grant.host_name = grant.host_name;
-        const size_t volumes_size = grant.volumes.size() * sizeof(VolumeId);
-        if (size + volumes_size > max_size) continue;
-        size += volumes_size;
-        kept_grant.volumes = grant.volumes;
-    }
-    std::ranges::reverse(kept_grants);
-    return kept_grants;
+Status make_read_only_catalog_error(std::string_view cause) {
+    return make_error(StatusCode::kUnavailable, "{}{}", kReadOnlyErrorPrefix, cause);
 }
 
-Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size) {
+bool is_read_only_catalog_error(const Status& status) {
+    return absl::IsUnavailable(status) && get_message(status).starts_with(kReadOnlyErrorPrefix);
+}
+
+Bytes encode_catalog(const Catalog& catalog) {
     Bytes bytes;
     Encoder encoder(bytes);
-    Catalog stored = catalog;
-    stored.recent_grants =
-        trim_recent_grants(catalog.recent_grants, kMaxStoredGrantsSize + extra_grants_size, SIZE_MAX);
-    encoder(CatalogHeader{}, stored);
+    encoder(CatalogHeader{}, catalog);
     return bytes;
 }
 
@@ -133,6 +137,8 @@ Result<Catalog> decode_catalog(ByteSpan bytes) {
                                   : decode<Catalog>(bytes.subspan(CatalogHeader::kEncodedSize), header->format_version);
     RETURN_IF_ERROR(catalog.status());
     RETURN_IF_ERROR(validate_catalog(*catalog));
+    if (header->format_version == kSinceVersion3.version) convert_hold_id_limits(*catalog);
+    if (header->zero == 0 && header->format_version < kSinceVersion4.version) convert_flagged_revocations(*catalog);
     return catalog;
 }
 
@@ -162,52 +168,21 @@ VolumeId Volume::get_attachment_id() const {
     return is_snapshot() ? kSnapshotFlag | compute_crc32c(get_object_bytes(get_view())) : id;
 }
 
-uint64_t FormerClient::make_key(std::string_view volume_name, std::string_view client_id) {
-    const std::string text = fmt::format("{}?{}", volume_name, client_id);
-    return crc64_ecma_refl(0, get_text_bytes(text).data(), text.size());
-}
-
 bool HostAccess::is_volume_visible(VolumeId id) const {
     return is_unrestricted || std::ranges::binary_search(granted_volumes, id);
 }
 
-bool HostAccess::has_later_grant(VolumeId id, uint64_t catalog_version) const {
-    return std::any_of(find_first_later_grant(recent_grants, catalog_version), recent_grants.end(),
-                       [&](const RecentGrant& grant) {
-                           return (grant.host_name.empty() || grant.host_name == host_name) &&
-                                  (grant.volumes.empty() || std::ranges::binary_search(grant.volumes, id));
-                       });
+uint64_t Host::get_grant_version(VolumeId id) const {
+    const auto next_entry = grant_versions.upper_bound(id);
+    return next_entry == grant_versions.begin() ? 0 : std::prev(next_entry)->second;
 }
 
 bool HostAccess::is_volume_visible_since(VolumeId id, uint64_t catalog_version) const {
-    return is_unrestricted || (is_volume_visible(id) && !has_later_grant(id, catalog_version));
+    return is_unrestricted || (is_volume_visible(id) && host->get_grant_version(id) <= catalog_version);
 }
 
-size_t Catalog::compute_later_grants_size(uint64_t catalog_version) const {
-    size_t size = 0;
-    for (auto grant = find_first_later_grant(recent_grants, catalog_version); grant != recent_grants.end(); ++grant)
-        size += encode(*grant).size();
-    return size;
-}
-
-void Catalog::restore_recent_grants(const Catalog& previous) {
-    recent_grants.erase(recent_grants.begin(), find_first_later_grant(recent_grants, previous.version));
-    recent_grants.insert(recent_grants.begin(), previous.recent_grants.begin(), previous.recent_grants.end());
-}
-
-HoldId Volume::get_hold_id_limit() const {
-    const auto entry = client_generations.find(kHoldIdLimitKey);
-    return entry == client_generations.end() ? kNoHold : entry->second;
-}
-
-void Volume::set_hold_id_limit(HoldId limit) {
-    client_generations.erase(kHoldIdLimitKey);
-    if (limit != kNoHold) client_generations[kHoldIdLimitKey] = limit;
-}
-
-bool Catalog::is_kept_for_hold(const Volume& volume) const {
-    return std::any_of(holds.begin(), holds.lower_bound(volume.get_hold_id_limit()),
-                       [](const auto& entry) { return entry.second.state == HoldState::kPending; });
+bool Catalog::has_pending_hold() const {
+    return std::ranges::any_of(holds, [](const auto& entry) { return entry.second.state == HoldState::kPending; });
 }
 
 const Volume* Catalog::find_volume(VolumeId id) const {

@@ -14,13 +14,12 @@
 #include "controller/event_log.h"
 #include "controller/snapshot_table.h"
 #include "format/encryption_state.h"
-#include "format/object_keys.h"
+#include "format/restore_point_manifest.h"
 #include "format/topology.h"
 
 namespace vdarray {
 
 constexpr size_t kMaxVolumeCount = 8192;
-constexpr size_t kMaxStoredGrantsSize = kMaxVolumeCount * sizeof(VolumeId) + 8 * kKiB;
 
 // Of a volume or a volume group, in bytes of the pool. 0: none.
 struct SpaceLimits {
@@ -48,18 +47,20 @@ struct Volume {
     Generation origin_generation = 0;                    // Of the snapshot that it was cloned from, or 0.
     std::string origin_name;                             // The name that this snapshot had then.
     SpaceLimits space_limits;
+    bool has_revoked_grant = false;  // A host has lost a grant of it, so its later grants need a version.
+
+    // Only from format version 3, whose holds have the catalog of their activation: those with a lower id were created
+    // before the deletion of this volume.
+    HoldId legacy_hold_id_limit = kNoHold;
 
     bool is_snapshot() const { return generation != kHeadGeneration; }
     VolumeView get_view() const { return {branch == 0 ? id : branch, generation}; }
     // The argument of VolumeService::attach_volume. That of a snapshot is a hash, and differs from every volume id.
     VolumeId get_attachment_id() const;
-    // Holds with a lower id were created before the deletion of this volume. kNoHold if none was pending then.
-    HoldId get_hold_id_limit() const;
-    void set_hold_id_limit(HoldId limit);
 
     VDARRAY_TAGGED_FIELDS(id, name, volume_group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
                           client_generations, kSinceVersion4, branch, generation, origin_generation, origin_name,
-                          space_limits)
+                          space_limits, has_revoked_grant, legacy_hold_id_limit)
 };
 
 // A deleted volume that has not been purged. Its snapshots and grants remain in the catalog, without effect.
@@ -69,16 +70,6 @@ struct RecoverableVolume {
     uint32_t age_minutes = 0;       // Counted by the leaders, so that a jump of the wall clock purges nothing.
 
     VDARRAY_TAGGED_FIELDS(volume, deletion_time_ms, age_minutes)
-};
-
-// An NBD client id that a volume had when it was deleted or renamed.
-struct FormerClient {
-    static uint64_t make_key(std::string_view volume_name, std::string_view client_id);
-
-    uint64_t key = 0;
-    VolumeId volume = 0;
-
-    VDARRAY_FIELDS(key, volume)
 };
 
 struct SnapshotSchedule {
@@ -101,31 +92,56 @@ struct DeletedVolume {
     VDARRAY_FIELDS(id, shard)
 };
 
-// A revoked volume stays in Host::granted_volumes, with this bit set in its id, until its shard has confirmed the
-// revocation. So a revocation never needs space in the catalog.
-constexpr VolumeId kRevokedVolumeFlag = VolumeId{1} << 31;
+// The connection of an exclusive host that may write to a volume. See frontend/nbd/writer_fence.h.
+struct NbdWriter {
+    uint64_t open_version = 0;   // The catalog version that its handshake read.
+    uint32_t open_sequence = 0;  // Orders the handshakes of one version. 0: unknown.
+    uint64_t association = 0;
+
+    VDARRAY_FIELDS(open_version, open_sequence, association)
+};
 
 struct Host {
     std::string nqn;                        // Identifies the host to NVMe/TCP.
     std::vector<std::string> addresses;     // IP addresses that identify the host to NBD.
     std::vector<VolumeId> granted_volumes;  // Sorted.
+    std::vector<VolumeId> revoked_volumes;  // Sorted. Their shards have not confirmed the revocation.
+    // Run-length encoded: an entry applies to the granted and revoked volumes from its key up to the next key.
+    std::map<VolumeId, uint64_t> grant_versions;
+    bool allows_multi_conn =
+        false;  // Otherwise the host is exclusive: one NBD connection at a time writes to a volume.
+    std::map<VolumeId, NbdWriter> nbd_writers;
 
-    VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes)
+    // For a granted or revoked volume, the catalog version in which its last grant began. It can be 0 if no revocation
+    // preceded that grant.
+    uint64_t get_grant_version(VolumeId id) const;
+    VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes, kSinceVersion4, revoked_volumes, grant_versions,
+                          allows_multi_conn, nbd_writers)
 };
 
-// One update's new grants to a host. After trim_recent_grants, an empty `volumes` stands for all volumes, and an empty
-// `host_name` for all hosts.
-struct RecentGrant {
+// The connections from one address to one export that have not ended with NBD_CMD_DISC. See controller/nbd_sessions.h.
+struct NbdSession {
+    std::string address;
+    std::string host_name;  // Empty for a loopback address.
+    VolumeId volume = 0;
+    uint64_t catalog_version = 0;  // Identifies the grant: `volume` was visible to `address` in this version.
+    BranchId branch = 0;           // See Volume::branch. A rollback changes it.
+    std::array<uint32_t, kControllerCount> connection_counts{};
+    std::array<uint32_t, kControllerCount>
+        view_counters{};  // Of the view in which each controller last added a connection.
+
+    uint64_t count_connections() const { return uint64_t{connection_counts[0]} + connection_counts[1]; }
+    VDARRAY_TAGGED_FIELDS(address, host_name, volume, catalog_version, connection_counts, view_counters, branch)
+};
+
+// An element of a list that only format version 3 has. Decoding skips it.
+struct Version3Grant {
     uint64_t catalog_version = 0;
     std::string host_name;
-    std::vector<VolumeId> volumes;  // Sorted.
+    std::vector<VolumeId> volumes;
 
     VDARRAY_FIELDS(catalog_version, host_name, volumes)
 };
-
-// Reduces the encoded size of `grants` to about `max_size`. The result still covers every grant, at the same or a later
-// version.
-std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants, size_t max_size, size_t max_count);
 
 struct NameChange {
     uint64_t name_hash = 0;
@@ -160,11 +176,9 @@ struct HostAccess {
     std::span<const VolumeId> granted_volumes;
     bool is_unrestricted = false;
     std::string_view host_name;
-    std::span<const RecentGrant> recent_grants;  // Of all hosts.
+    const Host* host = nullptr;  // Null if `host_name` is empty.
 
     bool is_volume_visible(VolumeId id) const;
-    // True if a grant of the volume can have begun after `catalog_version`.
-    bool has_later_grant(VolumeId id, uint64_t catalog_version) const;
     // For a volume that was visible in `catalog_version`: false if it has been revoked since, even if it is granted
     // again.
     bool is_volume_visible_since(VolumeId id, uint64_t catalog_version) const;
@@ -180,10 +194,13 @@ struct Hold {
     std::string name;
     uint64_t creation_time_ms = 0;  // Unix time.
     HoldState state = HoldState::kPending;
+    uint64_t catalog_version = 0;  // Of its creation. 0 for a hold of format version 2 or 3.
+    // Set by the activation. A hold that format version 2 or 3 activated has root copies instead.
+    std::optional<RestorePointKey> manifest_key;
 
     // NAME@CREATION_TIME. A name can be reused, and a copy of the bucket keeps released holds.
     std::string get_qualified_name() const;
-    VDARRAY_TAGGED_FIELDS(name, creation_time_ms, state)
+    VDARRAY_TAGGED_FIELDS(name, creation_time_ms, state, kSinceVersion4, catalog_version, manifest_key)
 };
 
 // Describes the restore that made the array. The default value is that of an array made by `array create`.
@@ -211,13 +228,13 @@ struct Catalog {
     Topology topology;
     uint64_t creation_time_ms = 0;  // Unix time of `array create` or `array restore`. 0: unknown.
     RestoreRecord restore;
-    HoldId next_hold_id = 1;
+    HoldId next_hold_id = 1;  // Only format versions 2 and 3 advanced it.
     std::map<HoldId, Hold> holds;
     // The last admin changes of volume, host and hold names. It has all that are later than `min_base_version`.
     std::array<NameChange, 32> name_changes{};
     uint64_t min_base_version = 0;
-    std::vector<RecentGrant> recent_grants;    // Oldest first. The stored form has fewer than the controllers exchange.
-    std::map<std::string, AdminToken> tokens;  // By name.
+    std::map<std::string, std::vector<NbdSession>> nbd_sessions;  // By export name, without a client id or generation.
+    std::map<std::string, AdminToken> tokens;                     // By name.
     EventLog event_log;
     EncryptionState encryption;
 
@@ -227,13 +244,20 @@ struct Catalog {
     std::map<VolumeId, Volume> granted_snapshots;
     std::map<std::string, SnapshotSchedule> schedules;             // By name.
     std::vector<RecoverableVolume> recoverable_volumes;            // In the order of their deletion.
-    std::vector<FormerClient> former_clients;                      // Oldest first.
     bool is_reclaiming_space = false;                              // The space of purged volumes may not be free yet.
     std::map<std::string, SpaceLimits> volume_group_space_limits;  // An entry outlives the members of its volume group.
     // Not stored. CatalogService sets it in each catalog that it publishes.
     std::shared_ptr<const VersionTree> version_tree;
 
-    // The NVMe serial number, and the first half of each namespace's NGUID.
+    // By the lowest volume id that it can have allocated, each array that a restore without --drill has made.
+    std::map<VolumeId, ArrayId> volume_creator_ids;
+
+    // The first half of the NGUID of a volume's namespace.
+    ArrayId get_volume_creator_id(VolumeId id) const {
+        const auto next = volume_creator_ids.upper_bound(id);
+        return next == volume_creator_ids.begin() ? get_host_visible_id() : std::prev(next)->second;
+    }
+    // The NVMe serial number.
     ArrayId get_host_visible_id() const {
         return inherited_host_visible_id != 0 ? inherited_host_visible_id : array_id;
     }
@@ -242,12 +266,9 @@ struct Catalog {
 
     // The ancestors that have the same host-visible identifiers.
     std::vector<ArrayId> list_conflicting_arrays() const;
-    // Returns the encoded size of the recent grants after `catalog_version`.
-    size_t compute_later_grants_size(uint64_t catalog_version) const;
-    // Takes the recent grants that the stored form omits from `previous`, this or an earlier version.
-    void restore_recent_grants(const Catalog& previous);
-    // True if `volume` is deleted, and must not be dropped yet because a pending hold includes it.
-    bool is_kept_for_hold(const Volume& volume) const;
+    bool is_hold_pending(HoldId id) const { return holds.contains(id) && holds.at(id).state == HoldState::kPending; }
+    // Load balancing then moves no shard, because the hold would need a new marker.
+    bool has_pending_hold() const;
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;
@@ -272,9 +293,9 @@ struct Catalog {
     VDARRAY_TAGGED_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
                           must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
                           creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes,
-                          min_base_version, recent_grants, kSinceVersion4, tokens, event_log, branches, snapshots,
-                          granted_snapshots, schedules, recoverable_volumes, former_clients, is_reclaiming_space,
-                          encryption, volume_group_space_limits)
+                          min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions,
+                          volume_creator_ids, tokens, event_log, branches, snapshots, granted_snapshots, schedules,
+                          recoverable_volumes, is_reclaiming_space, encryption, volume_group_space_limits)
 };
 
 // The parts of VOLUME@SNAPSHOT.
@@ -291,9 +312,12 @@ std::shared_ptr<const VersionTree> make_version_tree(const Catalog& catalog);
 // The endpoint and bucket, as Catalog::bucket_locations stores them.
 std::string get_bucket_location(const Config& config);
 
-// The stored form, which has a format version. It has kMaxStoredGrantsSize of the recent grants, plus
-// `extra_grants_size`.
-Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size = 0);
+// The kUnavailable of an update while the catalog can be read, but too many of its drives have failed to change it.
+Status make_read_only_catalog_error(std::string_view cause);
+bool is_read_only_catalog_error(const Status& status);
+
+// The stored form, which has a format version.
+Bytes encode_catalog(const Catalog& catalog);
 Result<Catalog> decode_catalog(ByteSpan bytes);
 
 }  // namespace vdarray

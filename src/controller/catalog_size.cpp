@@ -1,24 +1,21 @@
 #include "controller/catalog_size.h"
 
+#include "controller/volume_edits.h"
+
 namespace vdarray {
 namespace {
 
-// Sums, over all volumes and snapshot members, the state transitions that precede their removal.
-size_t count_remaining_transitions(const Catalog& catalog) {
-    size_t count = 2 * catalog.recoverable_volumes.size();
-    for (const auto& [id, volume] : catalog.volumes) count += volume.is_deleting ? 1 : 3;
-    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
-        count += snapshot.members.size() * (snapshot.is_pending() ? 3 : snapshot.is_active() ? 2 : 1);
+size_t count_entries(const Catalog& catalog) {
+    size_t entry_count = catalog.holds.size() + catalog.topology.drives.size() + catalog.tokens.size() +
+                         catalog.schedules.size() + catalog.snapshots.get_member_count() +
+                         catalog.volume_group_space_limits.size();
+    for (const Volume* volume : list_volume_entries(catalog)) {
+        if (!volume->is_deleting) entry_count += 1 + volume->client_generations.size();
     }
-    return count;
-}
-
-// True for a step of a deletion, and for the activation or retry of a pending snapshot. Each can add a few bytes.
-bool is_state_transition(const Catalog& catalog, const Catalog& previous) {
-    const size_t count = count_remaining_transitions(catalog);
-    const size_t previous_count = count_remaining_transitions(previous);
-    const bool has_new_generation = catalog.branches.next_generation != previous.branches.next_generation;
-    return count < previous_count || (count == previous_count && has_new_generation);
+    for (const auto& [name, host] : catalog.hosts)
+        entry_count += 1 + host.granted_volumes.size() + host.nbd_writers.size();
+    for (const auto& [key, sessions] : catalog.nbd_sessions) entry_count += sessions.size();
+    return entry_count;
 }
 
 size_t compute_size_without_events(const Catalog& catalog) {
@@ -30,13 +27,15 @@ size_t subtract_saturating(size_t minuend, size_t subtrahend) { return minuend -
 Status make_size_error(size_t size, size_t limit) {
     return make_error(StatusCode::kResourceExhausted,
                       "the catalog would take {} bytes, and the limit is {}; revoke grants, delete hosts or snapshots, "
-                      "or purge volumes",
+                      "purge volumes, or run `vdarray host clear-sessions`",
                       size, limit);
 }
 
 }  // namespace
 
-size_t compute_provisioned_size(const Catalog& catalog) {
+size_t compute_provisioned_size(Catalog catalog) {
+    catalog.nbd_sessions.clear();
+    for (auto& [name, host] : catalog.hosts) host.nbd_writers.clear();
     return encode_catalog(catalog).size() - std::min(encode(catalog.event_log).size(), kEventLogReserve);
 }
 
@@ -48,18 +47,15 @@ Status check_provisioned_size(const Catalog& catalog, size_t margin) {
 
 // Events accumulate during an outage of the bucket, and leave half of the free space to grants.
 size_t compute_event_log_limit(const Catalog& catalog) {
-    constexpr size_t kTransitionReserve = 4 * kKiB;
+    constexpr size_t kTransitionReserve = 16 * kKiB;  // For the revocation and the purge of every volume.
     const size_t size = compute_size_without_events(catalog);
     return std::min({kMaxEventLogSize, kEventLogReserve + subtract_saturating(kMaxProvisionedCatalogSize, size) / 2,
                      subtract_saturating(kMaxCatalogSize - kTransitionReserve, size)});
 }
 
 Status check_catalog_size(const Catalog& catalog, size_t encoded_size, const Catalog& previous) {
-    constexpr size_t kMaxCounterGrowth = 8;  // The encoding of an integer grows with its value.
     if (encoded_size <= kMaxGrowingCatalogSize) return {};
-    const size_t size = encoded_size - encode(catalog.event_log).size();
-    if (size > compute_size_without_events(previous) + kMaxCounterGrowth && !is_state_transition(catalog, previous))
-        return make_size_error(encoded_size, kMaxGrowingCatalogSize);
+    if (count_entries(catalog) > count_entries(previous)) return make_size_error(encoded_size, kMaxGrowingCatalogSize);
     // A conversion from an older format can leave the catalog above the limit.
     if (encoded_size <= std::max(kMaxCatalogSize, encode_catalog(previous).size())) return {};
     return make_size_error(encoded_size, kMaxCatalogSize);

@@ -2,51 +2,49 @@
 
 #include <algorithm>
 
-#include "store/block.h"
+#include "controller/volume_edits.h"
 
 namespace vdarray {
 namespace {
 
-// Requests under an ended grant are refused without its entry, and the next grant adds a new one. `new_grant` also
-// ends the earlier grants of its volumes whose revocation is unconfirmed.
-void remove_ended_grants(Catalog& catalog, const RecentGrant& new_grant) {
-    for (RecentGrant& grant : std::exchange(catalog.recent_grants, {})) {
-        const auto host = catalog.hosts.find(grant.host_name);
-        if (host == catalog.hosts.end()) {
-            if (!grant.host_name.empty()) continue;
-        } else if (!grant.volumes.empty()) {
-            std::erase_if(grant.volumes, [&, &ids = host->second.granted_volumes](VolumeId id) {
-                if (grant.host_name == new_grant.host_name && std::ranges::binary_search(new_grant.volumes, id))
-                    return true;
-                return !std::ranges::binary_search(ids, id) &&
-                       !std::ranges::binary_search(ids, id | kRevokedVolumeFlag);
-            });
-            if (grant.volumes.empty()) continue;
-        }
-        catalog.recent_grants.push_back(std::move(grant));
+// Call before `new_ids`, which is sorted, is added to the host's grants.
+void set_grant_versions(Host& host, const std::vector<VolumeId>& new_ids, uint64_t new_version) {
+    std::vector<VolumeId> previous_ids;
+    std::ranges::merge(host.granted_volumes, host.revoked_volumes, std::back_inserter(previous_ids));
+    std::vector<VolumeId> ids;
+    std::ranges::set_union(previous_ids, new_ids, std::back_inserter(ids));
+    std::map<VolumeId, uint64_t> versions;
+    uint64_t previous_version = 0;
+    for (const VolumeId id : ids) {
+        const uint64_t version = std::ranges::binary_search(new_ids, id) ? new_version : host.get_grant_version(id);
+        if (std::exchange(previous_version, version) != version) versions[id] = version;
     }
+    host.grant_versions = std::move(versions);
 }
 
 }  // namespace
 
-static_assert(kMaxAddressableVolumeId < kRevokedVolumeFlag);
-
-void mark_revoked_volumes(Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
-    std::vector<VolumeId>& ids = host.granted_volumes;
-    if (std::ranges::none_of(ids, is_revoked)) return;
-    for (VolumeId& id : ids) {
-        if (is_revoked(id)) id |= kRevokedVolumeFlag;
+void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
+    if (std::ranges::none_of(host.granted_volumes, is_revoked)) return;
+    for (const VolumeId id : host.granted_volumes) {
+        if (!is_revoked(id)) continue;
+        host.revoked_volumes.push_back(id);
+        host.nbd_writers.erase(id);
+        if (Volume* volume = find_volume_entry(catalog, id)) volume->has_revoked_grant = true;
     }
-    std::ranges::sort(ids);
+    std::erase_if(host.granted_volumes, is_revoked);
+    std::ranges::sort(host.revoked_volumes);
 }
 
-// The catalog's size bounds the volume ids in the list.
-void add_recent_grant(Catalog& catalog, RecentGrant grant) {
-    constexpr size_t kMaxRecentGrantCount = 2 * kMaxVolumeCount;
-    remove_ended_grants(catalog, grant);
-    catalog.recent_grants.push_back(std::move(grant));
-    if (catalog.recent_grants.size() > kMaxRecentGrantCount)
-        catalog.recent_grants = trim_recent_grants(catalog.recent_grants, SIZE_MAX, kMaxRecentGrantCount);
+void grant_volumes(const Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
+    std::vector<VolumeId> new_ids;
+    std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(new_ids));
+    const bool follows_revocation =
+        std::ranges::any_of(new_ids, [&](VolumeId id) { return find_volume_entry(catalog, id)->has_revoked_grant; });
+    set_grant_versions(host, new_ids, follows_revocation ? catalog.version + 1 : 0);
+    std::erase_if(host.revoked_volumes, [&ids](VolumeId id) { return ids.contains(id); });
+    host.granted_volumes.insert(host.granted_volumes.end(), new_ids.begin(), new_ids.end());
+    std::ranges::sort(host.granted_volumes);
 }
 
 }  // namespace vdarray

@@ -3,12 +3,14 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "controller/catalog.h"
 
 namespace vdarray {
 
-// See kRevokedVolumeFlag.
-void mark_revoked_volumes(Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked);
-void add_recent_grant(Catalog& catalog, RecentGrant grant);
+// They stay in Host::revoked_volumes until their shards have confirmed the revocation.
+void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked);
+void grant_volumes(const Catalog& catalog, Host& host, const std::set<VolumeId>& ids);
 
 }  // namespace vdarray

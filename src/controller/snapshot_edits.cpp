@@ -258,7 +258,8 @@ void revoke_snapshots(Catalog& catalog, absl::FunctionRef<bool(const Volume&)> s
         ids.insert(id);
     }
     if (ids.empty()) return;
-    for (auto& [name, host] : catalog.hosts) mark_revoked_volumes(host, [&](VolumeId id) { return ids.contains(id); });
+    for (auto& [name, host] : catalog.hosts)
+        revoke_volumes(catalog, host, [&](VolumeId id) { return ids.contains(id); });
 }
 
 Status clone_snapshot(Catalog& catalog, const std::string& name, const std::string& volume_name) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "controller/grant_edits.h"
+#include "controller/nbd_sessions.h"
 #include "controller/snapshot_edits.h"
 #include "controller/volume_edits.h"
 #include "store/version_tree.h"
@@ -25,10 +26,8 @@ std::optional<Volume> extract_recoverable_volume(Catalog& catalog, VolumeId id) 
     return volume;
 }
 
-void start_deletion(Catalog& catalog, Volume& volume) {
-    volume.set_hold_id_limit(catalog.next_hold_id);
-    if (!catalog.is_kept_for_hold(volume)) volume.set_hold_id_limit(kNoHold);
-    record_former_clients(catalog, volume);
+void release_name(Catalog& catalog, const Volume& volume) {
+    erase_id_sessions(catalog, volume);
     revoke_snapshots(catalog, [&](const Volume& snapshot) { return snapshot.name.starts_with(volume.name + '@'); });
 }
 
@@ -37,7 +36,7 @@ void start_deletion(Catalog& catalog, Volume& volume) {
 void delete_volume(Catalog& catalog, VolumeId id, uint64_t time_ms) {
     const Volume* volume = catalog.find_volume(id);
     if (volume == nullptr) return;
-    start_deletion(catalog, catalog.volumes.at(id));
+    release_name(catalog, catalog.volumes.at(id));
     catalog.recoverable_volumes.push_back({*volume, time_ms});
     catalog.volumes.erase(id);
     if (catalog.recoverable_volumes.size() > kMaxRecoverableVolumeCount) {
@@ -47,7 +46,7 @@ void delete_volume(Catalog& catalog, VolumeId id, uint64_t time_ms) {
 
 void purge_volume(Catalog& catalog, VolumeId id) {
     if (catalog.find_volume(id) != nullptr) {
-        start_deletion(catalog, catalog.volumes.at(id));
+        release_name(catalog, catalog.volumes.at(id));
     } else if (std::optional<Volume> deleted = extract_recoverable_volume(catalog, id)) {
         catalog.volumes[id] = *std::move(deleted);
     } else {
@@ -55,7 +54,8 @@ void purge_volume(Catalog& catalog, VolumeId id) {
     }
     catalog.volumes.at(id).is_deleting = true;
     catalog.is_reclaiming_space = true;
-    for (auto& [name, host] : catalog.hosts) mark_revoked_volumes(host, [id](VolumeId other) { return other == id; });
+    for (auto& [name, host] : catalog.hosts)
+        revoke_volumes(catalog, host, [id](VolumeId other) { return other == id; });
     for (auto& [name, schedule] : catalog.schedules) {
         if (schedule.volumes) std::erase(*schedule.volumes, id);
     }
@@ -100,11 +100,11 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
     const VolumeId volume_id = (*deleted)->volume.id;
     Volume& volume = catalog.volumes[volume_id] = *extract_recoverable_volume(catalog, volume_id);
     volume.name = new_name;
-    volume.set_hold_id_limit(kNoHold);
-    // Requests from before the deletion remain refused.
-    for (const auto& [host_name, host] : catalog.hosts) {
-        if (std::ranges::binary_search(host.granted_volumes, volume_id))
-            add_recent_grant(catalog, {catalog.version + 1, host_name, {volume_id}});
+    // Each grant begins anew, so that the requests from before the deletion remain refused.
+    for (auto& [host_name, host] : catalog.hosts) {
+        if (!std::ranges::binary_search(host.granted_volumes, volume_id)) continue;
+        revoke_volumes(catalog, host, [volume_id](VolumeId other) { return other == volume_id; });
+        grant_volumes(catalog, host, {volume_id});
     }
     return {};
 }
@@ -112,7 +112,7 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
 std::set<VolumeId> list_removable_volumes(const Catalog& catalog) {
     std::set<VolumeId> ids;
     for (const Volume* volume : list_volume_entries(catalog)) {
-        if (volume->is_deleting && !catalog.is_kept_for_hold(*volume)) ids.insert(volume->id);
+        if (volume->is_deleting) ids.insert(volume->id);
     }
     return ids;
 }
@@ -154,8 +154,11 @@ void remove_volumes(Catalog& catalog, const std::set<VolumeId>& ids) {
         catalog.volumes.erase(id);
         catalog.granted_snapshots.erase(id);
     }
-    for (auto& [name, host] : catalog.hosts)
-        std::erase_if(host.granted_volumes, [&](VolumeId id) { return ids.contains(id & ~kRevokedVolumeFlag); });
+    const auto is_removed = [&](VolumeId id) { return ids.contains(id); };
+    for (auto& [name, host] : catalog.hosts) {
+        std::erase_if(host.granted_volumes, is_removed);
+        std::erase_if(host.revoked_volumes, is_removed);
+    }
     edit_snapshots(catalog, [&](Snapshot& snapshot) {
         std::erase_if(snapshot.members, [&](const SnapshotMember& member) { return ids.contains(member.volume); });
     });

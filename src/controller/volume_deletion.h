@@ -28,7 +28,7 @@ Result<const RecoverableVolume*> get_recoverable_volume(const Catalog& catalog, 
 Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<uint64_t> id,
                        const std::string& new_name);
 
-// The purged volumes that no pending hold includes, and the granted snapshots that are revoked from every host.
+// The purged volumes, and the granted snapshots that are revoked from every host.
 std::set<VolumeId> list_removable_volumes(const Catalog& catalog);
 // Returns the families that have no volume other than `ids`.
 std::vector<DeletedVolume> list_emptied_families(const Catalog& catalog, const std::set<VolumeId>& ids);

@@ -5,6 +5,7 @@
 #include "common/names.h"
 #include "common/units.h"
 #include "controller/catalog_size.h"
+#include "controller/nbd_sessions.h"
 
 namespace vdarray {
 namespace {
@@ -22,9 +23,6 @@ public:
         for (const RecoverableVolume& deleted : catalog.recoverable_volumes) record_volume_group(deleted.volume);
         for (const auto& [id, volume] : catalog.volumes) {
             if (!volume.is_deleting) record_volume(volume);
-            // A restore of the hold has this volume together with the later members of its volume group.
-            if (!volume.volume_group.empty() && catalog.is_kept_for_hold(volume))
-                volume_group_shards_.try_emplace(volume.volume_group, volume.shard);
         }
     }
 
@@ -138,6 +136,10 @@ const Volume* find_volume_entry(const Catalog& catalog, VolumeId id) {
     return nullptr;
 }
 
+Volume* find_volume_entry(Catalog& catalog, VolumeId id) {
+    return const_cast<Volume*>(find_volume_entry(std::as_const(catalog), id));
+}
+
 Status check_new_volume_names(const Catalog& catalog, const std::vector<std::string>& names) {
     if (const size_t volume_count = list_volume_ids(catalog).size(); volume_count + names.size() > kMaxVolumeCount) {
         return make_error(StatusCode::kResourceExhausted,
@@ -194,22 +196,12 @@ Status change_volume(Catalog& catalog, const std::string& name, const VolumeChan
     RETURN_IF_ERROR(validate_space_limits(volume.space_limits));
     if (!changes.name || *changes.name == name) return {};
     RETURN_IF_ERROR(check_names_are_unused(catalog, {*changes.name}));
-    record_former_clients(catalog, volume);
+    erase_id_sessions(catalog, volume);
     for (auto& [id, snapshot] : catalog.granted_snapshots) {
         if (snapshot.name.starts_with(name + '@')) snapshot.name.replace(0, name.size(), *changes.name);
     }
     volume.name = *changes.name;
     return {};
-}
-
-// An existing entry names the volume that the client last chose under that name, so it stays.
-void record_former_clients(Catalog& catalog, const Volume& volume) {
-    std::vector<FormerClient>& clients = catalog.former_clients;
-    for (const auto& [client_id, generation] : volume.client_generations) {
-        const uint64_t key = FormerClient::make_key(volume.name, client_id);
-        if (std::ranges::count(clients, key, &FormerClient::key) == 0) clients.push_back({key, volume.id});
-    }
-    clients.erase(clients.begin(), clients.end() - std::min(clients.size(), kMaxFormerClientCount));
 }
 
 }  // namespace vdarray

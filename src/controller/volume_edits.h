@@ -10,7 +10,6 @@
 namespace vdarray {
 
 constexpr uint64_t kMaxVolumeSize = kMaxAddressableVolumeSize;
-constexpr size_t kMaxFormerClientCount = 4096;
 
 // Gives kNotFound, with the fix.
 Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name);
@@ -23,6 +22,7 @@ Result<std::vector<VolumeId>> get_volume_group_ids(const Catalog& catalog, const
 // These two include granted snapshots, recoverable volumes, and the entries that await their removal.
 std::vector<const Volume*> list_volume_entries(const Catalog& catalog);
 const Volume* find_volume_entry(const Catalog& catalog, VolumeId id);
+Volume* find_volume_entry(Catalog& catalog, VolumeId id);
 
 // Succeeds if the names are valid, distinct and unused, and that many more volumes are within kMaxVolumeCount.
 Status check_new_volume_names(const Catalog& catalog, const std::vector<std::string>& names);
@@ -43,7 +43,5 @@ struct VolumeChanges {
 };
 
 Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes);
-// Call it before `volume` loses its name. See FormerClient.
-void record_former_clients(Catalog& catalog, const Volume& volume);
 
 }  // namespace vdarray

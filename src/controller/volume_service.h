@@ -32,14 +32,15 @@ enum class IoOperation : uint8_t {
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
     uint64_t host = 0;          // Hash of the host NQN or NBD client id. 0: anonymous, never held.
-    uint64_t association = 0;   // Unique per NVMe association or NBD client generation, across both controllers.
+    uint64_t association = 0;   // Unique per NVMe association, exclusive NBD connection or NBD client generation.
     uint64_t proof_token = 0;   // See IoStatus::kNeedsProof.
     bool is_multipath = false;  // The host sends its requests to whichever controller owns the shard.
     // Unless 0, the write gets kNeedsProof if the owner has refused any since it reported this
     // IoResult::refusal_version.
     uint64_t expected_refusal_version = 0;
+    uint64_t exclusive_host = 0;  // Hash of the name of an exclusive NBD host, or 0. Equals `host` without a client id.
 
-    VDARRAY_FIELDS(host, association, proof_token, is_multipath, expected_refusal_version)
+    VDARRAY_FIELDS(host, association, proof_token, is_multipath, expected_refusal_version, exclusive_host)
 };
 
 using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.
@@ -149,6 +150,8 @@ public:
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
     // The newest catalog that this worker has received. Not null while the ports are open.
     virtual const CatalogSnapshot& get_cached_catalog() const = 0;
+    // A controller closes all its client connections before it joins a view that its peer leads.
+    virtual Epoch get_view() const = 0;
 
     // Requests submitted on this worker avoid a transfer between threads. It changes when load is balanced.
     virtual size_t get_home_worker(ShardId shard) const = 0;

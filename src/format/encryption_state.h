@@ -2,7 +2,6 @@
 #pragma once
 
 #include "common/codec.h"
-#include "format/object_keys.h"
 
 namespace vdarray {
 
@@ -23,17 +22,17 @@ struct EncryptionState {
     DataKeyNumber active_data_key = 0;
     uint64_t key_change_time_ms = 0;  // Unix time.
     PlaintextStage plaintext_stage = PlaintextStage::kInSegments;
-    HoldId first_encrypted_hold_id = 0;       // Set when PlaintextStage::kInSegments ends.
+    uint64_t conversion_catalog_version = 0;  // In which PlaintextStage::kInSegments ended.
     DataKeyNumber last_skipped_data_key = 0;  // The next data key has a higher number.
 
     bool is_enabled() const { return data_key_count > 0; }
     bool is_key_pending() const { return active_data_key < data_key_count; }
-    bool can_hold_have_plaintext(HoldId id) const {
-        return plaintext_stage == PlaintextStage::kInSegments || id < first_encrypted_hold_id;
+    bool can_hold_have_plaintext(uint64_t hold_catalog_version) const {
+        return plaintext_stage == PlaintextStage::kInSegments || hold_catalog_version < conversion_catalog_version;
     }
 
     VDARRAY_TAGGED_FIELDS(key_id, wrapped_data_keys, data_key_count, active_data_key, key_change_time_ms,
-                          plaintext_stage, first_encrypted_hold_id, last_skipped_data_key)
+                          plaintext_stage, conversion_catalog_version, last_skipped_data_key)
 };
 
 // What a controller last read in encryption.key_file.

@@ -57,6 +57,7 @@ enum class MessageType : uint16_t {
     kShardAnnouncement = 88,
     kForwardedPiece = 89,
     kForwardedResult = 90,
+    kMarkerRequest = 91,
     kRelayObjectRequest = 110,
 
     // controller/traffic_messages.h

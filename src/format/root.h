@@ -13,15 +13,13 @@
 #include "format/lineage.h"
 #include "format/object_keys.h"
 #include "format/retained_datasets.h"
+#include "format/timeline.h"
 
 namespace vdarray {
 
 // Upper limits on the encoded size of a root. A log device reserves this space.
 constexpr size_t kMaxDataRootSize = 28 * kKiB;
 constexpr size_t kMaxCatalogRootSize = 2 * kMiB;
-
-// Corruption keeps these bits of a log id, so they tell it from a replacement of the device. They are 0 if unknown.
-constexpr uint64_t kLogIdDeviceMask = uint64_t{0xffff} << 48;
 
 // One run of one drive process on one formatted log device. The default value is a vacant slot.
 struct Member {
@@ -75,6 +73,23 @@ struct Checkpoint {
                           retained_snapshots, retained_heads)
 };
 
+// Unique within a history of an array, and ascending in the order of the instants.
+struct RestorePointId {
+    Epoch view;
+    uint64_t number = 0;
+
+    auto operator<=>(const RestorePointId&) const = default;
+    VDARRAY_FIELDS(view, number)
+};
+
+// Covers the checkpoints that owners have reported for restore points, whose manifests a leader can upload at any time.
+struct ReportedCheckpoint {
+    RestorePointId restore_point_id;  // Of the last one.
+    SegmentId max_segment_id;         // No segment of any of them is above it.
+
+    VDARRAY_TAGGED_FIELDS(restore_point_id, max_segment_id)
+};
+
 // Names the earlier root of the shard that a hold keeps in the bucket.
 struct HeldRoot {
     HoldId hold_id = kNoHold;
@@ -122,18 +137,24 @@ struct Root {
     std::array<AppliedPieces, kControllerCount> applied_pieces;
     Checkpoint checkpoint;
     Lineage lineage;
-    // Unix time of the oldest acknowledged change that the copies in the bucket lack. 0: none. Only for reports.
+    // Unix time of the oldest acknowledged change that the last restore point lacks. 0: none. Only for reports.
     uint64_t oldest_uncopied_change_ms = 0;
     std::vector<HeldRoot> held_roots;
+    std::optional<ReportedCheckpoint> reported_checkpoint;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
     LaggingMembers lagging_members;
-    // Unix time of the catalog's last takeover or update. For a data shard, see get_accepted_loss_time_ms().
-    uint64_t catalog_change_time_ms = 0;
-
+    uint64_t catalog_change_time_ms = 0;  // Unix time of the catalog's last takeover or update.
     // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
-    uint64_t get_accepted_loss_time_ms() const { return catalog_change_time_ms; }
+    uint64_t accepted_loss_time_ms = 0;
+    TimelineHistory history;  // Only of the catalog. The `view` of a data shard names its timelines.
+
+    // Format version 3 stored a data shard's `accepted_loss_time_ms` in `catalog_change_time_ms`.
+    void move_legacy_loss_time() {
+        if (shard != kCatalogShard && catalog_change_time_ms != 0)
+            accepted_loss_time_ms = std::exchange(catalog_change_time_ms, 0);
+    }
     void record_accepted_loss(uint64_t unix_time_ms) {
-        catalog_change_time_ms = std::max(unix_time_ms, catalog_change_time_ms + 1);
+        accepted_loss_time_ms = std::max(unix_time_ms, accepted_loss_time_ms + 1);
     }
     auto get_version() const { return std::tuple(epoch, revision); }
     // The members that still count toward the failure budget.
@@ -151,7 +172,8 @@ struct Root {
 
     VDARRAY_TAGGED_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces,
                           checkpoint, kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots,
-                          unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms)
+                          unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms, kSinceVersion4,
+                          history, accepted_loss_time_ms, reported_checkpoint)
 };
 
 }  // namespace vdarray

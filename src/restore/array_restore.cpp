@@ -6,7 +6,6 @@
 #include "controller/control_plane/array_format.h"
 #include "rpc/channel.h"
 #include "segment/restore_source.h"
-#include "store/block.h"
 #include "store/manifest.h"
 
 namespace vdarray {
@@ -18,6 +17,7 @@ constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
 constexpr Generation kRestoredGenerationGap = 1U << 16;
 
 constexpr Duration kDriveProbeTimeout = 2s;
+constexpr Duration kSourceStopTimeout = 15s;
 
 // Drives keep the array id of their first root, so an interrupted restore continues under that id and with its source.
 Status select_started_source(const Root& started_root, ArraySelection& selection) {
@@ -41,12 +41,12 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
 Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
     bool is_served = false;
     ChannelHandler handler;
-    std::set<std::string> answered_names;
+    std::set<const DriveNodeConfig*> answered_drives;
     std::vector<std::unique_ptr<ChannelClient>> clients;
     for (const DriveNodeConfig& drive : source.drives) {
         const auto record_answer = [&](ArrayId array_id) {
             is_served |= array_id == source.array_id;
-            answered_names.insert(drive.name);
+            answered_drives.insert(&drive);
         };
         clients.push_back(make_channel_client(
             runtime,
@@ -54,14 +54,27 @@ Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
             handler));
     }
     const Instant deadline = runtime.executor.get_time() + kDriveProbeTimeout;
-    while (!is_served && answered_names.size() < clients.size() && runtime.executor.get_time() < deadline)
+    while (!is_served && answered_drives.size() < clients.size() && runtime.executor.get_time() < deadline)
         co_await sleep_for(10ms);
     co_return is_served;
 }
 
-size_t count_held_roots(const ArraySummary& array) {
-    const auto entry = array.holds.find(array.selected_hold_id);
-    return entry != array.holds.end() && entry->second.has_catalog ? entry->second.root_count : 0;
+// The last token uploads of a stopped source can arrive late. Unlike renewals, they end.
+Task<ArrayActivity> probe_source(Runtime runtime, const ArraySummary& source, bool waits_for_stop) {
+    const Instant deadline = runtime.executor.get_time() + kSourceStopTimeout;
+    ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
+    while (activity == ArrayActivity::kRunning && waits_for_stop && runtime.executor.get_time() < deadline)
+        activity = co_await probe_array_activity(runtime, source.array_id);
+    // The drives have noticed the stop of their controllers by now.
+    if (activity != ArrayActivity::kRunning && co_await is_served_by_drives(runtime, source))
+        co_return ArrayActivity::kRunning;
+    co_return activity;
+}
+
+bool has_selected_state(const ArraySummary& array) { return array.selected.catalog_state.has_value(); }
+
+size_t count_lost_roots(const RestorePoint& point) {
+    return std::ranges::count_if(point.shards, &InspectedShard::is_root_lost);
 }
 
 std::string describe_holds(const ArraySummary& source) {
@@ -73,12 +86,18 @@ std::string describe_holds(const ArraySummary& source) {
 
 // A busy source deletes the block map of a restore point within seconds, and copying takes up to hours.
 Status check_running_source(const ArraySummary& source, const RestoreOptions& options) {
-    if (!options.source.hold_name.empty() || options.accepts_data_loss) return {};
     if (!is_rule_enabled(Rule::kRunningSourceNeedsHold)) return {};
+    if (!options.is_drill) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "array {:016x} is running, and hosts could take a replacement for another path to its "
+                          "volumes.\nStop its controllers, or use --drill in place of --replace-source.",
+                          source.array_id);
+    }
+    if (!options.source.hold_name.empty() || options.accepts_data_loss) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "array {:016x} is running, and can delete objects before the new array has copied them.\n"
-                      "For a drill, run `vdarray array hold NAME` on it, and repeat this command with --hold NAME.\n"
-                      "{}To replace it, stop its controllers first. To continue regardless, add --accept-data-loss.",
+                      "Run `vdarray array hold NAME` on it, and repeat this command with --hold NAME.\n"
+                      "{}To continue regardless, add --accept-data-loss.",
                       source.array_id, describe_holds(source));
 }
 
@@ -93,16 +112,20 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
             fmt::join(source_ids, ", "));
     }
     advice += describe_holds(source);
+    const auto is_manifest = [](const StoredState& state) { return state.point_id.has_value(); };
+    if (!point.hold && source.selected.earlier_manifests.empty() &&
+        std::ranges::count_if(source.states.valid, is_manifest) > 1)
+        advice += "--newest-complete selects the newest restore point that lacks no data, however old.\n";
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks data of these volumes: {}\n{}Put the missing objects back, or add "
                       "--accept-data-loss, after which reads of the lost ranges fail.",
                       source.array_id, fmt::join(names, ", "), advice);
 }
 
-Status check_damaged_holds(const ArraySummary& source, const RestorePoint& point) {
-    const Status status = point.check_is_newest();
+Status check_omission(const ArraySummary& source, const RestorePoint& point) {
+    const Status& status = point.omission;
     if (status.ok()) return {};
-    return make_error(status.code(), "{}\n{}Put a valid object back, or add --accept-data-loss to restore older data.",
+    return make_error(status.code(), "{}\n{}To restore the remaining, older data, add --accept-data-loss.",
                       get_message(status), describe_holds(source));
 }
 
@@ -156,17 +179,11 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     return catalog;
 }
 
-// A namespace's NGUID consists of the inherited host-visible id and the volume id. The buckets can lack an earlier
-// restore of the same source, so the random `array_id` also selects an offset within a fraction of the unused ids.
-VolumeId choose_next_volume_id(VolumeId first_unused_id, ArrayId array_id) {
-    constexpr VolumeId kOffsetRangeDivisor = 64;
-    const VolumeId min_id = first_unused_id + kRestoredVolumeIdGap;
-    const VolumeId unused_count = kMaxAddressableVolumeId - std::min(min_id, kMaxAddressableVolumeId);
-    return min_id + array_id % (unused_count / kOffsetRangeDivisor + 1);
-}
-
 std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage, Generation generation) {
-    std::map<ShardId, Root> roots{{kCatalogShard, {.lineage = lineage}}};
+    const Root& source = point.catalog_root;
+    std::map<ShardId, Root> roots;
+    roots[kCatalogShard] = {
+        .epoch = source.epoch, .revision = source.revision, .lineage = lineage, .history = source.history};
     for (const InspectedShard& shard : point.shards) {
         Root& root = roots[shard.root.shard] = {.checkpoint = shard.root.checkpoint, .lineage = lineage};
         root.lineage.lost_map_volume_limit = shard.root.lineage.lost_map_volume_limit;
@@ -191,15 +208,15 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
                              "the bucket holds several arrays; choose one with --array-id:\n{}",
                              describe_arrays(*arrays));
     }
-    ArraySummary source = *std::ranges::max_element(*arrays, {}, count_held_roots);
+    ArraySummary source = *std::ranges::max_element(*arrays, {}, has_selected_state);
     if (options.source.array_id && !options.is_drill) source = co_await search_conflicting_arrays(runtime, source);
     options.source.array_id = source.array_id;
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
-    ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
-    if (activity != ArrayActivity::kRunning && co_await is_served_by_drives(runtime, source))
-        activity = ArrayActivity::kRunning;
-    if (activity == ArrayActivity::kUnknown && !(options.is_drill && source.selected_hold_id != kNoHold)) {
+    const bool may_source_run = options.is_drill && !options.source.hold_name.empty();
+    const bool waits_for_stop = !may_source_run && !(options.is_drill && options.accepts_data_loss);
+    const ArrayActivity activity = co_await probe_source(runtime, source, waits_for_stop);
+    if (activity == ArrayActivity::kUnknown && !may_source_run) {
         co_return make_error(StatusCode::kUnavailable,
                              "cannot read the objects under {}tokens/, which show whether that array is running; check "
                              "the access to the bucket, and repeat this command",
@@ -208,12 +225,18 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     const bool is_source_running = activity == ArrayActivity::kRunning;
     if (is_source_running) CO_RETURN_IF_ERROR(check_running_source(source, options));
     // A drill's source can delete what it no longer holds, so only a bucket with the hold counts.
-    const bool is_drill = options.is_drill || is_source_running;
-    const bool uses_both_buckets = !is_drill || std::ranges::count_if(*arrays, count_held_roots) > 1;
-    Result<RestorePoint> point = co_await inspect_restore_point(
-        runtime, config, source,
-        {.uses_both_buckets = uses_both_buckets, .replaces_absent_root_copies = true, .extends_volumes = true});
+    const bool is_drill = options.is_drill;
+    const bool uses_both_buckets =
+        !is_drill || (source.selected.hold && std::ranges::count_if(*arrays, has_selected_state) > 1);
+    const InspectionOptions inspection{.uses_both_buckets = uses_both_buckets, .extends_volumes = true};
+    Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, inspection);
     CO_RETURN_IF_ERROR(point.status());
+    // A hold of format version 2 or 3 has an object for each shard, and the other bucket can have more of them.
+    if (arrays->back().bucket != source.bucket && has_selected_state(arrays->back()) && count_lost_roots(*point) > 0) {
+        Result<RestorePoint> other_point = co_await inspect_restore_point(runtime, config, arrays->back(), inspection);
+        CO_RETURN_IF_ERROR(other_point.status());
+        if (count_lost_roots(*other_point) < count_lost_roots(*point)) point = std::move(other_point);
+    }
     if (const size_t drive_count = point->catalog.topology.drives.size(); drive_count > config.drives.size()) {
         co_return make_error(StatusCode::kFailedPrecondition,
                              "array {:016x} did not have {} drives; list {} in the configuration file", source.array_id,
@@ -221,7 +244,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     }
     if (!options.accepts_data_loss) {
         CO_RETURN_IF_ERROR(check_missing_data(source, *point));
-        CO_RETURN_IF_ERROR(check_damaged_holds(source, *point));
+        CO_RETURN_IF_ERROR(check_omission(source, *point));
     }
     const Result<Lineage> lineage = make_lineage(*point, formatter);
     CO_RETURN_IF_ERROR(lineage.status());
@@ -234,8 +257,13 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     if (is_rule_enabled(Rule::kRestoreUnderNewId)) {
         catalog.array_id = started_root->array_id != 0 ? started_root->array_id : runtime.random.generate_id();
     }
-    catalog.next_volume_id =
-        choose_next_volume_id(std::max(catalog.next_volume_id, source.next_volume_id), catalog.array_id);
+    const VolumeId first_unused_id = std::max(catalog.next_volume_id, source.next_volume_id);
+    catalog.next_volume_id = first_unused_id + kRestoredVolumeIdGap;
+    if (is_drill) {
+        catalog.volume_creator_ids.clear();
+    } else {
+        catalog.volume_creator_ids[first_unused_id] = catalog.array_id;
+    }
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
     CO_RETURN_IF_ERROR(co_await formatter.store_roots(
         catalog, lineage->first_epoch, make_roots(*point, *lineage, catalog.branches.next_generation - 1)));

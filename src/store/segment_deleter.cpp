@@ -41,13 +41,7 @@ void interleave_drive_groups(std::vector<SegmentUsage>& segments, const ShardAdd
 }
 
 std::vector<SegmentUsage> select_orphans(std::vector<SegmentUsage> segments, const RunList& runs, SegmentId floor) {
-    std::vector<SegmentId> held;
-    for (const RunPointer& run : runs) {
-        for (const SegmentUsage& segment : run->footer.segments) {
-            if (!segment.is_released()) held.push_back(segment.id);
-        }
-    }
-    std::ranges::sort(held);
+    const std::vector<SegmentId> held = list_live_segments(runs);
     std::erase_if(segments, [&](const SegmentUsage& segment) {
         const bool is_below_floor = segment.id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
         return !is_below_floor || std::ranges::binary_search(held, segment.id);
@@ -136,7 +130,6 @@ Task<> SegmentDeleter::delete_objects(std::vector<SegmentUsage> segments) {
         Task<> deletion = delete_batch({batch.begin(), batch.end()}, bucket_generation);
         co_await await_with_timeout(start_task(scope_, std::move(deletion)), kBatchTimeout);
     }
-    jobs_.get_metrics().deleted_segments.Increment(segments.size());
 }
 
 void SegmentDeleter::release_bytes(std::span<SegmentUsage> segments) {
@@ -180,10 +173,26 @@ Task<std::vector<SegmentId>> SegmentDeleter::try_deletion(std::vector<SegmentId>
         std::ranges::partition(ids, [this](const SegmentId& id) { return !log_.is_segment_held(id); });
     for (const SegmentId& id : held_ids) deleting_segments_.erase(id);
     ids.erase(held_ids.begin(), held_ids.end());
+    const auto retained_ids =
+        std::ranges::partition(ids, [this](const SegmentId& id) { return !log_.is_segment_retained(id); });
+    retained_segments_.insert(retained_ids.begin(), retained_ids.end());
+    ids.erase(retained_ids.begin(), retained_ids.end());
     if (ids.empty()) co_return ids;
-    co_return co_await jobs_.run_job([ids](const JobContext& context) {
+    std::vector<SegmentId> remaining_ids = co_await jobs_.run_job([ids](const JobContext& context) {
         return context.reader.storage.delete_segments(context.reader.shard, ids, kMaxAttemptCount);
     });
+    jobs_.get_metrics().deleted_segments.Increment(ids.size() - remaining_ids.size());
+    co_return remaining_ids;
+}
+
+void SegmentDeleter::retry_retained_deletions() {
+    std::vector<SegmentUsage> segments;
+    std::erase_if(retained_segments_, [&](const SegmentId& id) {
+        if (log_.is_segment_retained(id)) return false;
+        segments.push_back({.id = id});
+        return true;
+    });
+    if (!segments.empty()) scope_.spawn(delete_objects(std::move(segments)));
 }
 
 Task<Status> SegmentDeleter::delete_orphans_without_upload(std::vector<SegmentUsage> orphans) {
@@ -217,7 +226,9 @@ Task<Result<std::vector<SegmentUsage>>> SegmentDeleter::list_unheld_orphans() {
 Task<Status> SegmentDeleter::delete_orphans() {
     Result<std::vector<SegmentUsage>> orphans = co_await list_unheld_orphans();
     CO_RETURN_IF_ERROR(orphans.status());
-    std::erase_if(*orphans, [this](const SegmentUsage& segment) { return deleting_segments_.contains(segment.id); });
+    std::erase_if(*orphans, [this](const SegmentUsage& segment) {
+        return deleting_segments_.contains(segment.id) || retained_segments_.contains(segment.id);
+    });
     if (orphans->empty()) co_return Status();
     co_await commit_segment_floor(*orphans);
     if (co_await await_with_timeout(wait_until_checkpoint_is_copied(), kCheckpointCopyTimeout)) {

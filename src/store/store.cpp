@@ -39,6 +39,7 @@ public:
         replay_.record_overwrite(record.header);
         if (record.header.operation == Operation::kDropVolume) volume_usage_.record_drop(record.header.volume);
         buffer_.add_record(std::move(record));
+        if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
     }
     Task<Result<Buffer>> read(VolumeView view, uint64_t offset, uint32_t length, TrafficClass traffic_class) override {
         return reader_.read_range({view.branch, offset, length, view.generation}, traffic_class);
@@ -59,6 +60,13 @@ public:
     Generation get_generation() const override { return buffer_.get_generation(); }
     std::vector<SnapshotUsage> get_snapshot_usages() const override { return volume_usage_.get_snapshot_usages(); }
     void request_flush() override { flusher_.request_flush(applied_sequence_); }
+    void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) override {
+        ASSERT_INVARIANT(sequence >= applied_sequence_, "sequence={} is below applied_sequence={}", sequence,
+                         applied_sequence_);
+        manifest_.capture_checkpoint(sequence, std::move(on_capture));
+        if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
+    }
+    void retry_retained_deletions() override { deleter_.retry_retained_deletions(); }
     void request_orphan_sweep() override { deleter_.request_sweep(); }
     Task<> wait_until_plaintext_is_deleted() override {
         co_await replay_.wait_for_headers();

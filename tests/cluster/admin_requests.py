@@ -5,10 +5,17 @@ import http.client
 import json
 
 
-def send_request(cluster, method, path, body=None, node="controller-0", token=None, source="127.0.0.1", headers=None):
-    """Returns the HTTP status and the response body. token defaults to the built-in one, and "" sends none."""
+def send_request(cluster, method, path, body=None, node="controller-0", token=None, source="127.0.0.1",
+                 extra_headers=None):
+    """Returns the HTTP status and the response body. token defaults to the built-in one, and "" sends none.
+
+    By default, a change on a controller has the current Base-* headers.
+    """
     data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-    headers = {"Content-Type": "application/json", **(headers or {})}
+    if extra_headers is None:
+        extra_headers = cluster.make_api_headers(node) if method != "GET" and node.startswith("controller") else {}
+    headers = {"Content-Type": "application/json", **extra_headers}
+    headers.pop("Authorization", None)
     if token != "":
         headers["Authorization"] = f"Bearer {token or cluster.get_token()}"
     port = cluster.get_node(node)["admin_port"]

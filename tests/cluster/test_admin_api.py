@@ -14,6 +14,9 @@ import yaml
 from admin_requests import send_request
 from harness import CONTROLLERS, DRIVES, MIB, REPOSITORY, run_command, run_vdarray, wait_until
 
+UNCONDITIONAL_CHANGES = {"createVolumes", "createSnapshot", "createToken", "cloneSnapshot", "cloneVolumeGroup",
+                         "addHost", "addHold", "startVerification", "loadSecret", "retireSecrets"}
+
 
 def make_strict(schema):
     """Returns a copy of schema in which every object has exactly its documented properties."""
@@ -25,11 +28,26 @@ def make_strict(schema):
     return strict
 
 
+def list_header_names(document, operation):
+    shared_parameters = document["components"]["parameters"]
+    parameters = [shared_parameters[entry["$ref"].rpartition("/")[2]] if "$ref" in entry else entry
+                  for entry in operation.get("parameters", [])]
+    return [parameter["name"] for parameter in parameters if parameter["in"] == "header"]
+
+
+def test_a_base_version_above_the_current_one_is_refused(shared_cluster):
+    shared_cluster.create_volumes("kept")
+    headers = {"Base-Catalog-Version": 2**63}
+    assert send_request(shared_cluster, "DELETE", "/v1/volumes/kept", extra_headers=headers)[0] == 412
+    shared_cluster.run_cli("volume", "delete", "kept")
+
+
 @pytest.mark.parametrize("node", CONTROLLERS)
 def test_every_operation_matches_the_openapi_description(cluster, node):
     document = yaml.safe_load(send_request(cluster, "GET", "/v1/openapi.yaml", node=node)[1])
     request_bodies = {
         "createVolumes": {"names": ["example"], "size_bytes": MIB, "group": "example"},
+        "lockSnapshot": {"lock_seconds": 3600},
         "changeVolumeGroup": {"quota_bytes": MIB},
         "cloneVolumeGroup": {"snapshot": "example", "name": "clones"},
         "rollBackVolumeGroup": {"snapshot": "example"},
@@ -44,6 +62,8 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         "createToken": {"name": "example"},
         "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
         "changeVolume": {"iops_limit": 10},
+        "changeHost": {"multi_conn": True},
+        "clearNbdSessions": {"client": "example"},
         "grantVolumes": {"volumes": ["example"]},
         "revokeVolumes": {"volumes": ["example"]},
     }
@@ -62,10 +82,20 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
     for method, path, operation in operations:
         body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
         assert send_request(cluster, method, path, node=node, token="wrong", body=body)[0] == 401
+        if operation["operationId"] == "lockSnapshot":
+            cluster.create_volumes("locked")
+            cluster.run_cli("snapshot", "create", "locked", "locked")
+            path = path.replace("example", "locked")
         if operation["operationId"] == "getVerification":
             verification = json.loads(send_request(cluster, "POST", "/v1/verifications", {}, node)[1])
             path = path.replace("example", verification["id"])
-        http_status, text = send_request(cluster, method, path, body, node)
+        headers = {name: cluster.make_api_headers(node)[name] for name in list_header_names(document, operation)}
+        assert headers or method == "GET" or operation["operationId"] in UNCONDITIONAL_CHANGES
+        for name in headers:
+            other_headers = {key: value for key, value in headers.items() if key != name}
+            http_status, text = send_request(cluster, method, path, body, node, extra_headers=other_headers)
+            assert http_status == 428 and name in text, (method, path, text)
+        http_status, text = send_request(cluster, method, path, body, node, extra_headers=headers)
         # test_runbooks.py, test_bucket_damage.py and test_encryption.py have the states in which these are accepted.
         if operation["operationId"] in ("forceTakeover", "adoptBucket", "rotateKey", "retireSecrets"):
             assert http_status == 409 and json.loads(text)["error"]

@@ -7,14 +7,11 @@ from urllib.request import Request
 
 import pytest
 
-from harness import (
-    CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until,
-    wait_until_stopped,
-)
+from harness import CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until
 from recovery import (
-    VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
-    select_volumes, set_config_values, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
-    wait_until_restorable, write_volumes,
+    VOLUMES, copy_bucket, get_endpoint_setting, get_qualified_name, get_restore_error, list_objects, replace_nodes,
+    run_restore, run_restore_command, select_volumes, set_config_values, start_blank_cluster, start_filled_cluster,
+    verify_bucket, verify_volumes, wait_until_restorable, write_volumes,
 )
 
 
@@ -22,114 +19,117 @@ def get_verification_error(cluster, hold_name):
     return cluster.get_cli_error("array", "verify", "--bucket-only", "--quick", "--hold", hold_name)
 
 
-def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_cluster, monkeypatch, tmp_path):
+def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_cluster):
     source, array_id, contents = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
+    backup = start_blank_cluster(make_cluster, source, {})
     first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(source, backup)
-    assert verify_bucket(backup, "--hold", "nightly")["hold"] == first_name
+    assert verify_bucket(backup, "--hold", first_name)["hold"] == first_name
     source.run_cli("array", "release", "nightly")
     write_volumes(source)
     second_name = source.run_json("array", "hold", "nightly")["qualified_name"]
-    assert f"lacks hold {second_name}" in get_verification_error(backup, "nightly")
-
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-host"))
     assert first_name in get_verification_error(backup, second_name)
     backup.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     copy_bucket(source, backup)
     backup.set_bucket_denials([])
     source.stop()
-    assert f"lacks hold {second_name}" in get_verification_error(backup, "nightly")
+    assert second_name in get_verification_error(backup, second_name)
     assert first_name in get_restore_error(backup, "--hold", "nightly")
     assert run_restore(backup, "--hold", first_name)["hold"] == first_name
     verify_volumes(backup.start(), contents)
 
 
-OUTDATED_HISTORY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                                     reason="see journal/verification-of-an-uncopied-hold.md")
-
-
-@pytest.mark.parametrize("has_created_first_hold", [False, pytest.param(True, marks=OUTDATED_HISTORY)])
-def test_another_user_cannot_verify_an_outdated_copy_by_the_plain_hold_name(
-        make_cluster, monkeypatch, tmp_path, has_created_first_hold):
+def test_an_outdated_copy_cannot_be_verified_by_the_plain_hold_name(make_cluster, tmp_path):
     source, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
-    with monkeypatch.context() as patch:
-        if has_created_first_hold:
-            patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
-        first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
+    backup = start_blank_cluster(make_cluster, source, {})
+    first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(source, backup)
     source.run_cli("array", "release", "nightly")
-    source.run_cli("array", "hold", "nightly")
-    assert "lacks hold" in get_verification_error(backup, "nightly")
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+    source.run_cli("array", "hold", "nightly", env={"HOME": str(tmp_path)})  # As another user.
     assert verify_bucket(backup, "--hold", first_name)["is_whole"]
-    result = backup.run_cli("array", "verify", "--bucket-only", "--quick", "--hold", "nightly", check=False)
-    if result.returncode == 0:
-        pytest.fail(f"the previous hold passed the verification: {result.stdout}")
-    assert first_name in result.stderr
+    assert "--hold nightly@TIME" in get_verification_error(backup, "nightly")
+    assert first_name in get_verification_error(backup, get_qualified_name(source, "nightly"))
 
 
-def test_a_restore_takes_a_shard_without_a_root_copy_from_the_last_hold(make_cluster):
+def list_unheld_states(cluster, array_id):
+    return list_objects(cluster, f"{array_id}/roots/") + list_objects(cluster, f"{array_id}/points/")
+
+
+def deny_catalog_uploads(cluster, array_id):
+    cluster.set_bucket_denials(
+        [{"operations": ["PUT"], "prefix": f"{array_id}/{prefix}"} for prefix in ["roots/ffff/", "points/"]])
+
+
+def test_newest_shards_takes_a_shard_without_a_root_copy_from_the_last_manifest(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.run_cli("array", "hold", "nightly")
     shard = cluster.list_volumes()[VOLUMES[3]]["shard"]
     cluster.stop()
     for path in list_objects(cluster, f"{array_id}/roots/{shard:04x}/"):
         path.unlink()
-    assert not verify_bucket(replace_nodes(cluster))["is_whole"]
-    assert f"root copy of shard {shard}" in run_vdarray("array", "restore", "--config", cluster.config_path).stderr
+    assert "All volumes are from one instant" in run_restore_command(replace_nodes(cluster)).stdout
+    result = run_restore_command(cluster, "--newest-shards")
+    assert f"root copy of shard {shard}" in result.stderr
+    assert "do not share an instant" in result.stdout and "one instant" not in result.stdout
     verify_volumes(cluster.start(), contents)
 
 
-@pytest.mark.parametrize("shard_name", ["0003", "ffff"])
-def test_a_restore_refuses_older_root_copies_if_a_later_held_root_is_corrupt(make_cluster, shard_name):
-    cluster, array_id, contents = start_filled_cluster(make_cluster)
-    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_roots.
+@pytest.mark.parametrize("prefix, options", [("points/", []), ("roots/0*/", ["--newest-shards"])])
+def test_a_restore_refuses_an_older_object_under_a_later_key(make_cluster, prefix, options):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_objects.
+    wait_until_restorable(cluster)
+    old_objects = [path.read_bytes() for path in list_objects(cluster, f"{array_id}/{prefix}")]
+    write_volumes(cluster)
     wait_until_restorable(cluster)
     cluster.stop()
-    old_roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/roots/")}
-    write_volumes(cluster.start())
+    for path, data in zip(list_objects(cluster, f"{array_id}/{prefix}"), old_objects, strict=True):
+        path.write_bytes(data)
+    assert ("lacks data" if options else "corrupt") in get_restore_error(replace_nodes(cluster), *options)
+
+
+def make_backup_with_a_later_hold(make_cluster):
+    """Returns a stopped array whose bucket has only hold "nightly" from after a restart, and that hold's objects."""
+    cluster, array_id, old_contents = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_objects.
+    wait_until_restorable(cluster)
+    cluster.stop()
+    old_objects = {path: path.read_bytes() for path in list_unheld_states(cluster, array_id)}
+    first_paths = list_objects(cluster, f"{array_id}/holds/")
+    contents = write_volumes(cluster.start())
     cluster.run_cli("array", "hold", "nightly")
     cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/roots/"):
+    for path in list_unheld_states(cluster, array_id):
         path.unlink()
-    for path, data in old_roots.items():
+    for path, data in old_objects.items():
         path.write_bytes(data)
-    for path in list_objects(cluster, f"{array_id}/holds/*/{shard_name}/"):
-        path.write_bytes(bytes(path.stat().st_size))
-    assert f"{array_id}/holds/" in get_restore_error(replace_nodes(cluster))
+    return cluster, set(list_objects(cluster, f"{array_id}/holds/")) - set(first_paths), old_contents, contents
+
+
+def test_a_restore_refuses_an_older_manifest_if_that_of_a_later_hold_is_corrupt(make_cluster):
+    cluster, (path,), old_contents, _ = make_backup_with_a_later_hold(make_cluster)
+    path.write_bytes(bytes(path.stat().st_size))
+    assert path.name.replace("+", "/") in get_restore_error(replace_nodes(cluster))
     assert not verify_bucket(cluster)["is_whole"]
     assert select_volumes(run_restore(cluster, "--accept-data-loss"), "complete") == VOLUMES
-    (volume,) = [name for name, entry in cluster.start().list_volumes().items() if entry["shard"] == 3]
-    verify_volumes(cluster, {volume: contents[volume]})
+    verify_volumes(cluster.start(), old_contents)
 
 
-def test_a_restore_names_a_later_hold_that_a_restart_separates_from_the_root_copies(make_cluster):
-    cluster, array_id, _ = start_filled_cluster(make_cluster)
-    cluster.stop()
-    old_roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/roots/")}
-    contents = write_volumes(cluster.start())
-    hold_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
-    cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/roots/"):
-        path.unlink()
-    for path, data in old_roots.items():
-        path.write_bytes(data)
-    replace_nodes(cluster)
-    assert hold_name in run_vdarray("array", "restore", "--config", cluster.config_path).stderr
+def test_a_restore_uses_a_later_hold_that_a_restart_separates_from_the_root_copies(make_cluster):
+    cluster, _, _, contents = make_backup_with_a_later_hold(make_cluster)
+    run_restore(replace_nodes(cluster))
     verify_volumes(cluster.start(), contents)
 
 
 def test_a_restore_prefers_the_hold_of_a_backup_without_root_copies_to_an_older_bucket(make_cluster):
     backup, array_id, _ = start_filled_cluster(make_cluster)
-    cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(backup)})
+    cluster = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(backup)})
     wait_until_restorable(backup)
     copy_bucket(backup, cluster)
     contents = write_volumes(backup)
     backup.run_cli("array", "hold", "nightly")
     backup.stop()
-    for path in list_objects(backup, f"{array_id}/roots/"):
+    for path in list_unheld_states(backup, array_id):
         path.unlink()
     backup.start_node(OBJECT_STORE)
     assert run_restore(cluster)["source_bucket"] == "restore_source"
@@ -153,7 +153,7 @@ def test_an_unrelated_array_does_not_hide_a_restore_that_never_started(make_clus
 
 def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_cluster):
     cluster, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
+    backup = start_blank_cluster(make_cluster, source, {})
     first_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(cluster, backup)
     cluster.run_cli("array", "release", "nightly")
@@ -163,7 +163,7 @@ def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_clu
     replace_nodes(cluster)
     assert verify_bucket(cluster)["bucket"] == "object_store"
     assert verify_bucket(cluster, "--hold", first_name)["bucket"] == "restore_source"
-    assert f"[restore_source] lacks hold {second_name}" in get_verification_error(cluster, "nightly")
+    assert f"[restore_source] lacks hold {second_name}" in get_verification_error(cluster, second_name)
     report = run_restore(cluster, "--hold", "nightly")
     assert (report["source_bucket"], report["hold"]) == ("object_store", second_name)
     verify_volumes(cluster.start(), contents)
@@ -171,11 +171,15 @@ def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_clu
 
 def test_a_repeated_hold_has_the_writes_since_the_pending_one(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/{1:016x}/ffff/"}])
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "500ms")
-    wait_until(lambda: len(list_objects(cluster, f"{array_id}/holds/")) >= len(VOLUMES), "every shard has the hold")
     contents = write_volumes(cluster)
-    hold = cluster.run_json("array", "hold", "nightly", "--timeout", "60s")
+    with ThreadPoolExecutor() as executor:
+        (first_hold,) = cluster.run_json("array", "holds")
+        command = executor.submit(cluster.run_json, "array", "hold", "nightly", "--timeout", "60s")
+        wait_until(lambda: first_hold not in cluster.run_json("array", "holds"), "the pending hold is replaced")
+        cluster.set_bucket_denials([])
+    hold = command.result()
     wait_until(lambda: cluster.run_json("array", "holds") == [hold], "the pending hold is released")
     run_restore(replace_nodes(cluster), "--hold", "nightly")
     verify_volumes(cluster.start(), contents)
@@ -184,11 +188,11 @@ def test_a_repeated_hold_has_the_writes_since_the_pending_one(make_cluster):
 def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    deny_catalog_uploads(cluster, array_id)
     cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
     del contents[VOLUMES[0]]
     wait_until_restorable(cluster)
-    assert select_volumes(run_restore(replace_nodes(cluster)), "complete") == VOLUMES[1:]
+    assert select_volumes(run_restore(replace_nodes(cluster), "--newest-shards"), "complete") == VOLUMES[1:]
     verify_volumes(cluster.start(), contents)
     assert list(cluster.list_volumes()) == VOLUMES[1:]
 
@@ -200,12 +204,12 @@ def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster,
     cluster.create_volumes("resized", size=f"{old_size}B")
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
     wait_until_restorable(cluster)
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    deny_catalog_uploads(cluster, array_id)
     cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
     data = os.urandom(512)
     cluster.write_volume("resized", data, write_offset)
     wait_until_restorable(cluster)
-    run_restore(replace_nodes(cluster))
+    run_restore(replace_nodes(cluster), "--newest-shards")
     sizes = {name: volume["size_bytes"] for name, volume in cluster.start().list_volumes().items()}
     cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
     if any(cluster.read_volume("resized", 4 * MIB - sizes["resized"], sizes["resized"])):
@@ -214,14 +218,41 @@ def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster,
     assert cluster.read_volume("resized", len(data), write_offset) == data
 
 
+def test_a_resize_adds_zeros_after_the_lost_last_block_is_put_back(make_cluster):
+    cluster = make_cluster().start({"store.strip_size": "64KiB"})
+    array_id = cluster.get_status()["array_id"]
+    cluster.create_volumes("resized", size=f"{MIB + 512}B", group="database")
+    cluster.create_volumes("other", group="database")
+    wait_until_restorable(cluster)
+    deny_catalog_uploads(cluster, array_id)
+    cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
+    with cluster.open_volume("resized") as resized, cluster.open_volume("other") as other:
+        resized.pwrite(os.urandom(512), MIB + 1024)
+        other.pwrite(os.urandom(MIB), 0)  # Separates the block of `resized` from the segment of the block map.
+    wait_until_restorable(cluster)
+    cluster.stop()
+    paths = sorted(list_objects(cluster, f"{array_id}/strips/"), key=lambda path: path.name.rpartition("+")[2])
+    strips = {path: path.read_bytes() for path in paths[:7]}
+    for path in strips:
+        path.unlink()
+    report = run_restore(replace_nodes(cluster), "--newest-shards", "--accept-data-loss")
+    assert "resized" in select_volumes(report, "missing")
+    cluster.stop()
+    for path, data in strips.items():
+        path.write_bytes(data)
+    size = cluster.start().list_volumes()["resized"]["size_bytes"]
+    cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
+    assert not any(cluster.read_volume("resized", MIB, size))
+
+
 def test_a_restore_frees_the_data_of_a_volume_that_an_older_catalog_lacks(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    deny_catalog_uploads(cluster, array_id)
     cluster.create_volumes("unlisted")
     cluster.write_volume("unlisted", os.urandom(16 * MIB))
     wait_until_restorable(cluster)
-    run_restore(replace_nodes(cluster))
+    run_restore(replace_nodes(cluster), "--newest-shards")
     cluster.start().wait_until_healthy()
     cluster.wait_for_status(lambda status: 0 < status["capacity"]["used_bytes"] < 12 * MIB, "the space is free", 30)
     verify_volumes(cluster, contents)
@@ -253,8 +284,8 @@ def test_a_restore_that_another_one_overtakes_fails(make_cluster):
     cluster.set_bucket_denials(
         [{"access_key_id": "first", "operations": ["PUT"], "prefix": f"{prefix}ffff/", "effect": "hang"}])
     with ThreadPoolExecutor() as executor:
-        first_restore = executor.submit(run_vdarray, "array", "restore", "--config", cluster.config_path, "--hold",
-                                        "first", check=False, env=make_credentials_environment("first"))
+        first_restore = executor.submit(run_restore_command, cluster, "--hold", "first", check=False,
+                                        env=make_credentials_environment("first"))
         wait_until(lambda: len(list_objects(cluster, f"{prefix}0000/")) == 2, "the first restore has stored its shards")
         run_restore(cluster, "--hold", "second")
         cluster.set_bucket_denials([])
@@ -284,35 +315,26 @@ def test_verify_fails_for_a_root_copy_that_cannot_be_repaired(make_cluster):
     assert cluster.get_cli_error("array", "verify", "--quick").endswith(f"missing redundancy: {VOLUMES[3]}\n")
 
 
-def test_a_restore_from_a_copy_of_a_running_array_is_a_drill(make_cluster):
+def test_a_restore_from_a_copy_does_not_replace_a_running_array(make_cluster):
     source, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
+    backup = start_blank_cluster(make_cluster, source, {})
     source.run_cli("array", "hold", "nightly")
     copy_bucket(source, backup)
-    assert run_restore(backup, "--hold", "nightly")["is_drill"]
+    assert "use --drill" in get_restore_error(backup, "--hold", "nightly", "--accept-data-loss")
+    assert run_restore(backup, "--drill", "--hold", "nightly")["is_source_running"]
     source.kill_nodes(*CONTROLLERS)
     assert not run_restore(backup, "--hold", "nightly")["is_drill"]
 
 
-@pytest.mark.xfail(strict=True, reason="a stopped source cannot be told from a lost one")
-def test_a_drill_of_a_stopped_source_gets_new_identifiers_without_the_option(make_cluster):
+def test_a_restore_needs_exactly_one_of_drill_and_replace_source(make_cluster):
+    """A source that is stopped or unreachable cannot be distinguished from a lost one."""
     source, _, _ = start_filled_cluster(make_cluster)
-    drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
+    drill = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(source)})
     source.kill_nodes(*CONTROLLERS)
-    assert run_restore(drill)["is_drill"]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/drill-with-production-identifiers.md")
-def test_a_drill_from_a_copy_of_an_unreachable_source_gets_new_identifiers_without_the_option(make_cluster):
-    source, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
-    source.run_cli("array", "hold", "nightly")
-    copy_bucket(source, backup)
-    source.pause_nodes(*source.get_nodes())
-    for node in source.get_nodes().values():
-        wait_until_stopped(node["pid"])
-    if not run_restore(backup, "--hold", "nightly")["is_drill"]:
-        pytest.fail("the restore kept the NVMe identifiers of its source")
+    for options in [[], ["--drill", "--replace-source"]]:
+        result = run_vdarray("array", "restore", "--config", drill.config_path, *options, check=False)
+        assert result.returncode > 0 and "--drill" in result.stderr and "--replace-source" in result.stderr
+    assert run_restore(drill, "--drill")["is_drill"]
 
 
 def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
@@ -320,7 +342,7 @@ def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
     sibling.run_cli("array", "hold", "nightly")
     sibling_id = run_restore(replace_nodes(sibling), "--hold", "nightly")["array_id"]
     sibling.start().wait_until_healthy()
-    cluster = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(sibling)})
+    cluster = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(sibling)})
     assert not run_restore(cluster, "--hold", "nightly", "--array-id", source_id)["is_drill"]
     cluster.start().wait_for_status(lambda status: f"Array {sibling_id}" in str(status["problems"]),
                                     "the running sibling is reported", 30)
@@ -334,7 +356,7 @@ def test_nodes_start_without_the_credentials_file_of_an_unneeded_source(make_clu
     credentials_path = tmp_path / "source-credentials"
     credentials_path.write_text("[default]\naws_access_key_id = reader\naws_secret_access_key = test-secret\n")
     settings = get_endpoint_setting(source) | {"credentials_file": credentials_path}
-    cluster = start_blank_cluster(make_cluster, {"restore_source": settings})
+    cluster = start_blank_cluster(make_cluster, source, {"restore_source": settings})
     run_restore(cluster, "--hold", "nightly")
     assert not cluster.start().wait_until_healthy()["restore"]["is_source_needed"]
     cluster.stop()

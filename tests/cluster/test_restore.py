@@ -23,9 +23,9 @@ def append_to_volumes(cluster, contents):
     wait_until_restorable(cluster)
 
 
-def read_namespace_guid(cluster):
+def read_namespace_guid(cluster, volume=VOLUMES[0]):
     with create_association(cluster, 0) as association:
-        volume_id = cluster.list_volumes()[VOLUMES[0]]["id"]
+        volume_id = cluster.list_volumes()[volume]["id"]
         return association.execute_admin_command(IDENTIFY, (0, 0, 0), volume_id, transfer_size=4096)[2][104:120]
 
 
@@ -55,8 +55,8 @@ def test_a_drill_does_not_harm_the_running_source(make_cluster):
     source, source_id, contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
     drill = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(source)})
-    assert "vdarray array hold" in get_restore_error(drill)
-    run_restore(drill, "--accept-data-loss")
+    assert "vdarray array hold" in get_restore_error(drill, "--drill")
+    run_restore(drill, "--drill", "--accept-data-loss")
     drill_contents = dict(contents)
     append_to_volumes(source, contents)
     list_unreadable_volumes(drill.start(), drill_contents)  # Without a hold, a read can fail but is never wrong.
@@ -73,20 +73,23 @@ def test_a_discarded_drill_does_not_replace_the_source(make_cluster):
     wait_until_restorable(source)
     guid = read_namespace_guid(source)
     drill = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(source)})
-    run_restore(drill, "--accept-data-loss")
+    run_restore(drill, "--drill", "--accept-data-loss")
     append_to_volumes(drill.start(), dict(contents))
     drill.stop()
     start_time = time.time()
     append_to_volumes(source, contents)
     end_time = time.time()
 
-    report = run_restore(replace_nodes(source))
+    assert "--array-id" in get_restore_error(replace_nodes(source))
+    report = run_restore(source, "--array-id", source_id)
     verify_volumes(source.start(), contents)
     assert report["source_array_id"] == source_id != report["array_id"]
     assert select_volumes(report, "complete") == VOLUMES
     for volume in report["volumes"]:
         assert start_time < datetime.fromisoformat(volume["restore_point"]).timestamp() < end_time
     assert read_namespace_guid(source) == guid
+    source.create_volumes("new")
+    assert read_namespace_guid(source, "new")[:8].hex() == report["array_id"]
 
 
 def test_a_restored_array_that_needs_its_source_is_restored_again(make_cluster):
@@ -181,7 +184,7 @@ def test_deletions_by_the_source_harm_only_a_drill_without_a_hold(make_cluster):
     source, source_id, old_contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
     drill = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(source)})
-    run_restore(drill, "--accept-data-loss")
+    run_restore(drill, "--drill", "--accept-data-loss")
     old_strips = list_objects(source, f"{source_id}/strips/*/0000/")
     source.run_cli("volume", "delete", VOLUMES[0], "--purge")
     wait_until(lambda: not any(path.exists() for path in old_strips), "the source has deleted the strips")
@@ -216,7 +219,7 @@ def test_drives_without_the_source_setting_do_not_release_the_source(make_cluste
     source.run_cli("array", "hold", "drill")
     cluster = start_blank_cluster(make_cluster, source, {})
     set_config_values(cluster, "restore_source", get_endpoint_setting(source))
-    run_restore(cluster, "--hold", "drill")
+    run_restore(cluster, "--drill", "--hold", "drill")
     cluster.start()
     wait_until(lambda: all("cannot repair strip" in cluster.read_log(name) for name in DRIVES), "all strips are lost")
     assert cluster.get_status()["restore"]["is_source_needed"]

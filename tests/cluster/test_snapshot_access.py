@@ -42,7 +42,7 @@ def test_every_delayed_change_is_refused_after_a_conflicting_one(cluster):
         ("POST", "/v1/tokens", {"name": "script"}),
         ("DELETE", "/v1/tokens/script", None),
     ]:
-        assert send_request(cluster, method, path, body, headers=headers)[0] == 412, (method, path)
+        assert send_request(cluster, method, path, body, extra_headers=headers)[0] == 412, (method, path)
 
 
 @pytest.mark.parametrize("command", ["host revoke db offline@monday", "snapshot delete monday",

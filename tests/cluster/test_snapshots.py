@@ -229,7 +229,7 @@ def test_snapshot_clone_and_rollback_of_a_volume_group(shared_cluster):
     clones = shared_cluster.run_json("volume", "clone", "opening", "trial", "--group", "bank")
     assert [(clone["name"], clone["group"]) for clone in clones] == [(f"trial-{name}", "trial") for name in names]
     assert {name: shared_cluster.read_volume(f"trial-{name}", SIZE) for name in names} == expected
-    assert "already has volumes" in shared_cluster.get_cli_error("volume", "clone", "opening", "bank", "--group", "bank")
+    assert "has volumes" in shared_cluster.get_cli_error("volume", "clone", "opening", "bank", "--group", "bank")
     shared_cluster.run_cli("volume", "rollback", "opening", "--group", "bank")
     assert read_volumes(shared_cluster, names) == expected
 

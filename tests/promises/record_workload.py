@@ -36,7 +36,7 @@ def create_volumes(arguments):
     names = [f"promise{index}" for index in range(arguments.volume_count)]
     volumes = run_json(arguments, "volume", "create", *names, "--size", "300GB")
     hosts = {f"promise-host{index}": ["--nqn", nqn] for index, nqn in enumerate(HOST_NQNS)}
-    address_options = ["--address", arguments.client_address] if arguments.client_address else []
+    address_options = ["--address", arguments.client_address, "--multi-conn"] if arguments.client_address else []
     hosts[BACKUP_HOST] = ["--nqn", BACKUP_HOST_NQN, *address_options]
     for host, options in hosts.items():
         run_json(arguments, "host", "add", host, *options)

@@ -5,14 +5,12 @@ info:
   description: >-
     Both controllers serve every path. Drives serve /metrics, /v1/log and /v1/node. Prefer a controller whose status has
     is_serving. A GET needs a token of any role. Every other request is a change, which needs a role that permits it
-    and is recorded in the audit log. A change that is answered with 503 may have been applied. A change can carry
-    the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
-    applied, if one of its names may have changed since that version, and at the latest after about 30 s. This keeps a
-    request that the network has delayed from overriding a later one. After a 412, get the status and send it again.
-    An expansion or a key rotation with that header expires likewise.
-    For the paths under /v1/controller, and for an adopt-bucket that
-    starts the array, send the status_id of that controller's status as Base-Status-Id. It is refused after 10 s, after
-    another such request, and after a restart.
+    and is recorded in the audit log. A change that is answered with 503 may have been applied. A request that can
+    destroy or expose data,
+    stop a node or undo a later change must name the state that it is based on, and gets 428 otherwise. This keeps a
+    request that the network has delayed from overriding a later one. Each operation lists the headers that it needs.
+    Sending both Base-Catalog-Version and Base-Status-Id with every change is always correct. After a 412, nothing was
+    changed: get the status and send the request again.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{token: []}]
 
@@ -60,6 +58,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: changeVolume
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Rename or grow a volume, or set its limits.
       requestBody:
         required: true
@@ -87,6 +86,8 @@ paths:
           in: query
           description: Free its space now.
           schema: {type: boolean}
+        - {name: id, in: query, description: "The volume's id. A volume with another id gives 412.", schema: {type: integer}}
+        - {name: Base-Catalog-Version, in: header, description: Required without id., schema: {type: integer}}
       responses: &empty_responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -104,12 +105,15 @@ paths:
     delete:
       operationId: purgeVolume
       summary: Free the space of a deleted volume and its snapshots.
-      parameters: [{name: id, in: query, description: "Default: the last one of that name.", schema: {type: integer}}]
+      parameters:
+        - {name: Base-Catalog-Version, in: header, description: Required without id., schema: {type: integer}}
+        - {name: id, in: query, description: "Default: the last one of that name.", schema: {type: integer}}
       responses: *empty_responses
   /v1/deleted-volumes/{name}/undelete:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       operationId: undeleteVolume
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Restore a deleted volume, with its id, snapshots and grants.
       requestBody:
         required: true
@@ -163,12 +167,15 @@ paths:
     delete:
       operationId: deleteSnapshot
       summary: Delete a snapshot. Its clones remain.
-      parameters: [{$ref: "#/components/parameters/Force"}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {$ref: "#/components/parameters/Force"}
       responses: *empty_responses
   /v1/snapshots/{name}/lock:
     parameters: [{name: name, in: path, required: true, description: As for a deletion., schema: {type: string}}]
     post:
       operationId: lockSnapshot
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Lock a snapshot with all its volumes, or extend its lock. This cannot be undone.
       requestBody:
         required: true
@@ -201,7 +208,9 @@ paths:
     post:
       operationId: rollBackVolumes
       summary: Give volumes the contents and sizes of their snapshots, all or none.
-      parameters: [{$ref: "#/components/parameters/Force"}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {$ref: "#/components/parameters/Force"}
       requestBody:
         required: true
         content:
@@ -237,6 +246,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     patch:
       operationId: changeVolumeGroup
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Set the quota or the reservation of a volume group.
       requestBody:
         required: true
@@ -270,7 +280,9 @@ paths:
     post:
       operationId: rollBackVolumeGroup
       summary: Roll back every member. Refused if the snapshot lacks one.
-      parameters: [{$ref: "#/components/parameters/Force"}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {$ref: "#/components/parameters/Force"}
       requestBody:
         required: true
         content:
@@ -288,6 +300,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: addSchedule
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Add a schedule. One of that name with other settings is replaced only with may_replace.
       requestBody:
         required: true
@@ -310,7 +323,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/schedules/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
-    delete: {operationId: removeSchedule, summary: Remove a schedule. Its snapshots remain., responses: *empty_responses}
+    delete:
+      operationId: removeSchedule
+      summary: Remove a schedule. Its snapshots remain.
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      responses: *empty_responses
   /v1/holds:
     get:
       operationId: listHolds
@@ -331,7 +348,11 @@ paths:
       responses: *hold_responses
   /v1/holds/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
-    delete: {operationId: releaseHold, summary: Start the release of a hold., responses: *empty_responses}
+    delete:
+      operationId: releaseHold
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Start the release of a hold.
+      responses: *empty_responses
   /v1/hosts:
     get:
       operationId: listHosts
@@ -355,17 +376,33 @@ paths:
                 name: {$ref: "#/components/schemas/Name"}
                 nqn: {type: string, maxLength: 223}
                 addresses: {type: array, maxItems: 16, items: {type: string}}
+                multi_conn: {$ref: "#/components/schemas/MultiConn"}
       responses: &host_responses
         "200": {description: The host., content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
     get: {operationId: getHost, summary: Describe a host., responses: *host_responses}
-    delete: {operationId: removeHost, summary: Remove a host and its grants., responses: *empty_responses}
+    patch:
+      operationId: changeHost
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Set a host's NBD mode. A change closes its NBD connections.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [multi_conn], properties: {multi_conn: {$ref: "#/components/schemas/MultiConn"}}}
+      responses: *host_responses
+    delete:
+      operationId: removeHost
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Remove a host and its grants.
+      responses: *empty_responses
   /v1/hosts/{name}/grant:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       operationId: grantVolumes
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Let a host use volumes, or read snapshots.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
@@ -373,9 +410,35 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       operationId: revokeVolumes
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Withdraw a host's access to volumes.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
+  /v1/nbd-sessions:
+    get:
+      operationId: listNbdSessions
+      summary: List the NBD clients that are connected or may reconnect.
+      responses: &session_responses
+        "200":
+          description: The sessions, in order of export name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/NbdSession"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nbd-sessions/clear:
+    post:
+      operationId: clearNbdSessions
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Remove and return outdated sessions, so that their export names can be opened. Stop their clients first.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [client]
+              properties:
+                client: {type: string, description: A host name or an IP address.}
+                volumes: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Empty or absent: all."}
+      responses: *session_responses
   /v1/verifications:
     post:
       operationId: startVerification
@@ -398,14 +461,19 @@ paths:
   /v1/array/adopt-bucket:
     post:
       operationId: adoptBucket
-      parameters: [{name: force, in: query, description: Adopt it although the local disks lack data., schema: {type: boolean}}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {$ref: "#/components/parameters/BaseStatusId"}
+        - {name: force, in: query, description: Adopt it although the local disks lack data., schema: {type: boolean}}
       summary: Accept the empty bucket that every node reaches. Refused while a drive reaches the array's bucket.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/array/rotate-key:
     post:
       operationId: rotateKey
-      parameters: [{name: force, in: query, description: Ignore a controller that is down., schema: {type: boolean}}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {name: force, in: query, description: Ignore a controller that is down., schema: {type: boolean}}
       summary: >-
         Change to the last key in the key file, once the status shows it in newest_key_ids for both controllers. Then
         poll the status until it has the returned key_id, and is_key_pending is false.
@@ -444,26 +512,38 @@ paths:
   /v1/controller/drain:
     post:
       operationId: drainController
-      parameters: [{name: force, in: query, description: Drain it although a host has no other path., schema: {type: boolean}}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseStatusId"}
+        - {name: force, in: query, description: Drain it although a host has no other path., schema: {type: boolean}}
       summary: Start moving this controller's shards to its peer. Poll the status until its state is drained.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/controller/resume:
     post:
       operationId: resumeController
+      parameters: [{$ref: "#/components/parameters/BaseStatusId"}]
       summary: Cancel this controller's drain.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/controller/force-takeover:
     post:
       operationId: forceTakeover
+      parameters: [{$ref: "#/components/parameters/BaseStatusId"}]
       summary: Proceed with 5 restarted drives per drive group, or without the bucket. Loses acknowledged writes if one has an old log device.
-      description: Refused unless the status has can_force_takeover. Also drops a record that the status reports as lost, and the later ones of its shard.
-      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      description: Refused unless the status has can_force_takeover. Also accepts the copied log devices and lost records that the status reports.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                drop_later_writes: {type: boolean, description: Give up the intact writes after a lost record if they cannot be kept.}
       responses: *empty_responses
   /v1/array/expand:
     post:
       operationId: expandArray
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Add whole drive groups of blank, running drives. Adds all or none, and can be repeated.
       requestBody:
         required: true
@@ -565,7 +645,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
-    delete: {operationId: revokeToken, summary: Make a token invalid., responses: *empty_responses}
+    delete:
+      operationId: revokeToken
+      summary: Make a token invalid.
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      responses: *empty_responses
   /v1/config:
     get:
       operationId: getConfig
@@ -596,6 +680,22 @@ components:
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Force: {name: force, in: query, description: Proceed although clients are attached., schema: {type: boolean}}
+    BaseCatalogVersion:
+      name: Base-Catalog-Version
+      in: header
+      required: true
+      description: >-
+        The catalog_version of a status. Gives 412 if one of the request's names may have changed since that version,
+        and at the latest after about 30 s. It is optional for the creation of volumes, snapshots, tokens, hosts and holds.
+      schema: {type: integer}
+    BaseStatusId:
+      name: Base-Status-Id
+      in: header
+      required: true
+      description: >-
+        The status_id of a status of the same controller. Gives 412 after 10 s, after another request that needs this
+        header, and after a restart.
+      schema: {type: integer}
   requestBodies:
     Empty: {required: true, content: {application/json: {schema: {type: object}}}}
     VolumeNames:
@@ -610,10 +710,9 @@ components:
     Error:
       description: >-
         400: invalid value or unknown field. 401: missing, wrong, revoked or expired token. 403: insufficient role.
-        404: no such
-        name or path. 409: refused in the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413:
-        body over 1 MiB. 503: the catalog, or a shard that must confirm the change, is unavailable, or the audit log is
-        full.
+        404: no such name or path. 409: refused in the current state. 412: Base-Catalog-Version or Base-Status-Id is
+        outdated. 413: body over 1 MiB. 428: one of those headers is required. 503: the catalog, or a shard that must
+        confirm the change, is unavailable, or the audit log is full.
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
@@ -799,9 +898,23 @@ components:
         name: {$ref: "#/components/schemas/Name"}
         nqn: {type: string}
         addresses: {type: array, items: {type: string}}
+        multi_conn: {$ref: "#/components/schemas/MultiConn"}
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
         deleted_volumes: {type: array, items: {type: string}, description: An undelete restores these grants.}
         connect_commands: {type: array, items: {type: string}, description: Empty without an NQN.}
+    MultiConn:
+      type: boolean
+      default: false
+      description: Whether several NBD connections of the host may write to one volume, without fencing each other.
+    NbdSession:
+      type: object
+      properties:
+        export_name: {type: string, description: Without a client id or generation.}
+        volume_id: {type: integer}
+        host: {type: string, description: Empty for a loopback address.}
+        address: {type: string}
+        connection_count: {type: integer, description: "Open connections, and those that ended without NBD_CMD_DISC."}
+        is_outdated: {type: boolean, description: "Its volume or grant has ended, so its host cannot open the export name."}
     Redundancy:
       type: object
       description: The shards' manifests, compared with what the responding drives and the bucket hold.
@@ -871,6 +984,9 @@ components:
         is_redundant: {type: boolean, description: Whether nothing but a lack of capacity makes the array unhealthy.}
         view: {type: integer, description: Increases when a controller becomes the leader or declares its peer failed.}
         can_force_takeover: {type: boolean, description: Whether a forced takeover would bring a shard back.}
+        has_copied_logs: {type: boolean, description: Whether it would accept copies of log devices.}
+        has_damaged_logs: {type: boolean, description: Whether it would give up records that damage has destroyed.}
+        must_drop_later_writes: {type: boolean, description: Whether it needs drop_later_writes for some shard.}
         problems:
           type: array
           description: The most severe first.
@@ -970,9 +1086,8 @@ components:
         can_stop: {type: boolean, description: Whether its drive group stays within the failure budget without it.}
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
-        has_started_blank: {type: boolean, description: Whether the controller has seen it start on a blank log device under this log id.}
+        device_id: {type: string, description: Changes when the drive formats a log device. All zeros if a release before 0.6 did.}
         uptime_seconds: {type: number, description: How long its process had run at its last heartbeat.}
-        first_view: {type: integer, description: The first `view` in which its process answered a controller. 0 if none.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}
         disk_used_bytes: {type: integer}

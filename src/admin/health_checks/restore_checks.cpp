@@ -60,6 +60,8 @@ void check_clones(HealthAssessment& assessment, const Catalog& catalog) {
     }
     if (is_superseded(status.catalog_shard))
         prefixes.push_back(get_shard_roots_prefix(catalog.array_id, kNoHold, kCatalogShard));
+    for (const RestorePointKey& key : status.catalog_shard.foreign_restore_points)
+        prefixes.push_back(format_restore_point_key(key));
     if (!prefixes.empty()) {
         assessment.add_problem(
             Health::kDegraded,
@@ -98,23 +100,14 @@ void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
             return std::ranges::count(shard.holds.damaged_ids, id) > 0;
         };
         if (hold.state == HoldState::kReleasing || std::ranges::none_of(assessment.status.shards, is_damaged)) continue;
-        assessment.add_problem(
-            Health::kDegraded,
-            fmt::format("the bucket has lost objects of hold {}{}", hold.name,
-                        describe_affected_volumes(assessment.status, is_damaged)),
-            fmt::format("`vdarray array verify --bucket-only --array-id {:016x} --hold {}` shows what it can still "
-                        "restore. Put the objects back, or run `vdarray array release {}`.",
-                        catalog.array_id, hold.get_qualified_name(), hold.name));
+        assessment.add_problem(Health::kDegraded,
+                               fmt::format("the bucket has lost objects of hold {}{}", hold.name,
+                                           describe_affected_volumes(assessment.status, is_damaged)),
+                               fmt::format("`vdarray array verify --bucket-only --bucket object_store --array-id "
+                                           "{:016x} --hold {}` shows what it can still "
+                                           "restore. Put the objects back, or run `vdarray array release {}`.",
+                                           catalog.array_id, hold.get_qualified_name(), hold.name));
     }
-}
-
-void check_kept_volumes(HealthAssessment& assessment, const Catalog& catalog) {
-    const auto volume_count = std::ranges::count_if(
-        catalog.volumes, [&](const auto& entry) { return catalog.is_kept_for_hold(entry.second); });
-    if (volume_count == 0) return;
-    assessment.add_problem(Health::kHealthy,
-                           fmt::format("{} deleted volume(s) keep their space for a pending hold", volume_count),
-                           "Wait until `vdarray array holds` shows no earlier hold as pending, or release it.");
 }
 
 void check_unlisted_holds(HealthAssessment& assessment, const Catalog& catalog) {
@@ -141,7 +134,6 @@ void check_restore(HealthAssessment& assessment) {
     check_lost_maps(assessment, catalog);
     check_clones(assessment, catalog);
     check_holds(assessment, catalog);
-    check_kept_volumes(assessment, catalog);
     check_unlisted_holds(assessment, catalog);
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
-// Other drive groups can have the volumes, snapshots and holds of a lost catalog. The gap is random, as a loss can be
+// Other drive groups can have the volumes and snapshots of a lost catalog. The gap is random, as a loss can be
 // repeated.
 constexpr uint32_t kMinIdGap = 1U << 17;
 
@@ -20,7 +20,6 @@ void skip_lost_ids(Catalog& catalog, Random& random) {
     catalog.next_volume_id += id_gap;
     catalog.branches.skip_ids(id_gap);
     skip_data_key_numbers(catalog.encryption);
-    catalog.next_hold_id += id_gap;
 }
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
@@ -48,7 +47,6 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
 void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
     if (shard.root.checkpoint.may_be_outdated) skip_lost_ids(catalog, runtime_.random);
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
-    if (snapshot_ && snapshot_->version <= catalog.version) catalog.restore_recent_grants(*snapshot_);
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
                                       static_cast<ShardLog::Listener&>(*this));
@@ -71,6 +69,10 @@ void CatalogService::stop() {
     log_.reset();
     start_following({});
     stopped_.notify_all();
+}
+
+void CatalogService::start_timeline() {
+    if (log_) std::ignore = log_->start_timeline();
 }
 
 void CatalogService::publish_catalog(Catalog catalog) {
@@ -237,7 +239,6 @@ Task<Result<ReadCatalog::Reply>> CatalogService::serve(ReadCatalog request) {
         read_as_leader(request.view, request.should_lock), 2 * config_.array.failure_timeout);
     if (!lock_id) co_return make_timeout_error();
     CO_RETURN_IF_ERROR(lock_id->status());
-    follower_version_ = request.known_version;
     ReadCatalog::Reply reply{.lock_id = **lock_id};
     if (snapshot_->version != request.known_version) reply.catalog = *snapshot_;
     co_return reply;
@@ -258,14 +259,10 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
     const uint64_t version = request.catalog->version;
     if (version != snapshot_->version + 1) co_return make_role_error();
     if (const std::string stall = log_->describe_stall(); !stall.empty()) {
-        co_return make_error(StatusCode::kUnavailable, "{}", stall);
+        co_return make_read_only_catalog_error(stall);
     }
     Bytes state = encode_catalog(*request.catalog);
     CO_RETURN_IF_ERROR(check_catalog_size(*request.catalog, state.size(), *snapshot_));
-    // A follower that takes over must refuse its waiting requests unless it learns of every grant that it has missed.
-    const size_t free_size = kMaxCatalogSize - std::min(state.size() + kMaxStoredGrantsSize + kKiB, kMaxCatalogSize);
-    if (const size_t size = request.catalog->compute_later_grants_size(follower_version_); size > kMaxStoredGrantsSize)
-        state = encode_catalog(*request.catalog, std::min(size - kMaxStoredGrantsSize, free_size));
     commits_.spawn(commit_catalog(*std::move(request.catalog), std::move(state)));
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
     if (request.view != view_) co_return make_role_error();
@@ -286,6 +283,8 @@ Task<> CatalogService::advance_version_periodically() {
 }
 
 Task<> CatalogService::commit_catalog(Catalog catalog, Bytes state) {
+    // A fork from memory snapshots has no takeover, and its holds must not share a timeline with the original's.
+    if (!std::ranges::includes(std::views::keys(snapshot_->holds), std::views::keys(catalog.holds))) start_timeline();
     co_await log_->commit_checkpoint(
         {.state = std::move(state), .restore_point_ms = runtime_.executor.get_unix_time_ms()}, {});
     publish_catalog(std::move(catalog));

@@ -22,6 +22,8 @@ public:
     void start_following(Epoch view);
     // Ends either role.
     void stop();
+    // Does nothing unless this controller leads.
+    void start_timeline();
 
     // These wait briefly for a role, and end within a few failure timeouts.
     Task<Result<CatalogSnapshot>> read();
@@ -39,6 +41,7 @@ public:
     bool has_role() const { return view_ != Epoch{}; }
     // Null unless this controller leads.
     const ShardLog* get_log() const { return log_.get(); }
+    ShardLog* get_log() { return log_.get(); }
     // Returns once the bucket has the current catalog or a later one. The caller must end with the leadership.
     Task<> wait_until_copied() { return log_->get_backup().wait_until_copied(); }
 
@@ -87,7 +90,6 @@ private:
     AppendBatcher batcher_;
     Epoch view_;  // Zero without a role.
     CatalogSnapshot snapshot_;
-    uint64_t follower_version_ = 0;        // The follower has at least this catalog version.
     uint64_t lock_id_ = 0;                 // Of the last holder of the update lock.
     Timer lock_timer_{runtime_.executor};  // Pending while that holder may still start a commit.
     // Kept until the workers have released them, because freeing a large catalog would delay a worker for milliseconds.

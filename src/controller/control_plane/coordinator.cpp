@@ -190,13 +190,16 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
-    role_tasks_.spawn(
-        run_hold_service(runtime_.replace_object_store(catalog_store_), catalog_, [this] { return get_status(); }));
+    const Runtime relayed_runtime = runtime_.replace_object_store(catalog_store_);
+    markers_.emplace(MarkerService::Options{runtime_, config_, catalog_, peer_, workers_});
+    restore_points_.emplace(RestorePointPublisher::Options{relayed_runtime, config_, catalog_, *markers_,
+                                                           [this] { return drives_.get_statuses(); }});
+    role_tasks_.spawn(run_hold_service(relayed_runtime, catalog_, *markers_));
+    role_tasks_.spawn(release_source_when_copied(catalog_, *restore_points_, [this] { return get_status(); }));
     role_tasks_.spawn(run_snapshot_barriers(catalog_, workers_, collector_));
     role_tasks_.spawn(run_snapshot_schedules(catalog_, collector_));
     role_tasks_.spawn(run_deletion_service(catalog_, workers_, collector_, drives_));
     role_tasks_.spawn(run_encryption_service(keys_, catalog_, [this] { return get_status(); }));
-    role_tasks_.spawn(release_source_when_copied(catalog_, [this] { return get_status(); }));
 }
 
 Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
@@ -279,6 +282,8 @@ Task<> Coordinator::hold_role() {
     if (session_state_ == SessionState::kFollowerAdmitted)
         rejoin_backoff_.record_session_end(runtime_.executor.get_time());
     role_tasks_.cancel_all();
+    restore_points_.reset();
+    markers_.reset();
     leadership_.reset();
     restarts_.record_catalog_progress();
     catalog_.stop();
@@ -619,18 +624,21 @@ Status Coordinator::set_draining(bool is_draining) {
     return {};
 }
 
-void Coordinator::force_takeover(ForceMode mode) {
-    peer_.send(ForceTakeover{mode});
-    force_local_takeovers(mode);
+void Coordinator::force_takeover(const ForceTakeover& command) {
+    peer_.send(command);
+    force_local_takeovers(command);
 }
 
-void Coordinator::force_local_takeovers(ForceMode mode) {
+void Coordinator::force_local_takeovers(const ForceTakeover& command) {
     // It lasts a while, because the shards of a cold array are assigned only after the catalog is acquired.
     const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
-    if (mode != ForceMode::kAcceptDataLoss) return restarts_.skip_bucket_until(deadline);
-    catalog_takeover_.force_until(deadline);
+    if (command.mode != ForceMode::kAcceptDataLoss) return restarts_.skip_bucket_until(deadline);
+    catalog_.start_timeline();
+    const ForcedTakeover force{deadline, command.may_drop_later_writes};
+    catalog_takeover_.force_attempts(force);
     restarts_.force_until(deadline);
-    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
+    if (command.accepts_copied_logs) restarts_.accept_copies_until(deadline);
+    workers_.post_to_all([force](Worker& worker) { worker.get_shards().force_takeovers(force); });
 }
 
 }  // namespace vdarray

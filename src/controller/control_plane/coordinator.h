@@ -17,6 +17,7 @@
 #include "controller/control_plane/object_store_relay.h"
 #include "controller/control_plane/rejoin_backoff.h"
 #include "controller/control_plane/restart_verifier.h"
+#include "controller/control_plane/restore_point_publisher.h"
 #include "controller/control_plane/speed_monitor.h"
 #include "controller/control_plane/status_collector.h"
 #include "controller/control_plane/traffic_collector.h"
@@ -52,7 +53,7 @@ public:
         return registry_.expand_array(std::move(drives));
     }
     Status set_draining(bool is_draining);
-    void force_takeover(ForceMode mode);
+    void force_takeover(const ForceTakeover& command);
     Task<uint64_t> start_verification(bool is_quick);
     Task<Status> rotate_key(bool is_forced);
 
@@ -71,6 +72,7 @@ private:
     Task<Result<ControllerReport>> serve(GetReport request);
     Task<Result<EmptyReply>> serve(AcquireShard request);
     Task<Result<EmptyReply>> serve(ReleaseShard request);
+    Task<Result<MarkerRequest::Reply>> serve(MarkerRequest request);
     auto serve(RelayObjectRequest request) { return catalog_store_.serve(std::move(request)); }
     auto serve(GetLogProgress request) { return restarts_.serve(request); }
     auto serve(GetPendingEvents request) { return event_exchange_.serve(request); }
@@ -95,7 +97,7 @@ private:
     void enter_standby();
     Task<> open_ports();
     Task<> announce_catalog_versions();
-    void force_local_takeovers(ForceMode mode);
+    void force_local_takeovers(const ForceTakeover& command);
 
     Task<> run_fill_measurement();
     Task<> run_balancing();
@@ -158,6 +160,8 @@ private:
     TrafficCollector traffic_;
     EventExchange event_exchange_{peer_};
     std::optional<Leadership> leadership_;
+    std::optional<MarkerService> markers_;
+    std::optional<RestorePointPublisher> restore_points_;
     TaskScope role_tasks_;  // Cancelled when the role ends.
     TaskScope peer_requests_;
     TaskScope tasks_;

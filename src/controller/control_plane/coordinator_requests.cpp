@@ -34,6 +34,8 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
             return serve_request<AcquireShard>(channel, message);
         case MessageType::kReleaseShard:
             return serve_request<ReleaseShard>(channel, message);
+        case MessageType::kMarkerRequest:
+            return serve_request<MarkerRequest>(channel, message);
         case MessageType::kRelayObjectRequest:
             return serve_request<RelayObjectRequest>(channel, message);
         case MessageType::kGetLogProgress:
@@ -65,10 +67,10 @@ void Coordinator::on_drive_message(Channel& channel, const Message& message) {
 void Coordinator::receive_force_takeover(Channel& channel, const Message& message) {
     const std::optional<ForceTakeover> command = channel.parse_body<ForceTakeover>(message);
     if (!command) return;
-    if (command->mode != ForceMode::kReportEarlierLoss) return force_local_takeovers(command->mode);
+    if (command->mode != ForceMode::kReportEarlierLoss) return force_local_takeovers(*command);
     // Any new deadline makes each takeover forget its last commit. This one forces nothing further.
     const Instant deadline = std::max(runtime_.executor.get_time(), restarts_.get_force_deadline() + 1ns);
-    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
+    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers({deadline}); });
 }
 
 void Coordinator::receive_peer_state(Channel& channel, const Message& message) {
@@ -121,6 +123,11 @@ Task<Result<EmptyReply>> Coordinator::serve(ReleaseShard request) {
     co_return EmptyReply{};
 }
 
+Task<Result<MarkerRequest::Reply>> Coordinator::serve(MarkerRequest request) {
+    CO_RETURN_IF_ERROR(check_shard_command(request.id.view, /*shard=*/0));
+    co_return co_await serve_marker_request(workers_, request);
+}
+
 Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     ControllerReport report = co_await collector_.collect_local_report();
     ControllerStatus& controller = report.controller;
@@ -145,7 +152,9 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     } else if (const ShardLog* log = catalog_.get_log()) {
         report.shards.push_back({kCatalogShard, index_, view_, log->get_live_members(), log->describe_stall()});
         report.shards.back().restore_point_age = log->get_restore_point_age();
-        report.shards.back().redundancy.is_root_copy_absent = log->is_root_copy_absent();
+        report.shards.back().redundancy.is_root_copy_absent =
+            log->is_root_copy_absent() || !restore_points_ || restore_points_->is_manifest_absent();
+        if (restore_points_) report.shards.back().foreign_restore_points = restore_points_->get_foreign_keys();
         report.shards.back().redundancy.is_root_copy_superseded = log->is_root_copy_superseded();
         report.shards.back().redundancy.checked_verification_ids = log->list_checked_verifications();
         report.shards.back().outage = log->get_outage();

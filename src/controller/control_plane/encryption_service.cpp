@@ -50,7 +50,7 @@ Task<> advance_plaintext_stage(CatalogService& catalog, const StatusGetter& get_
         EncryptionState& state = updated.encryption;
         if (state.plaintext_stage != stage) return Status();
         state.plaintext_stage = is_converting ? PlaintextStage::kInFreeSpace : PlaintextStage::kNone;
-        if (is_converting) state.first_encrypted_hold_id = updated.next_hold_id;
+        if (is_converting) state.conversion_catalog_version = updated.version + 1;
         return Status();
     };
     if (!(co_await catalog.update(update)).ok()) co_return;

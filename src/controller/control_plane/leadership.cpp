@@ -136,7 +136,7 @@ void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
             return;
         loads.push_back({status.shard, placements_[status.shard].owner, status.load->total});
         movable_shards[status.shard] = status.load->multipath >= kMinMultipathShare * status.load->total &&
-                                       !is_taking_hold(status, *catalog_.get_snapshot());
+                                       !catalog_.get_snapshot()->has_pending_hold();
     }
     if (loads.size() != placements_.size()) return;
     const auto filter = [&](const LoadBalancer::Shard& shard, size_t, auto) -> bool {

@@ -91,6 +91,11 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
            std::move(shard), *this),
       barrier_(executor_, log_.get_queue(), [this] { admit_waiting_pieces(); }),
       failed_reads_(executor_),
+      marker_gate_(executor_,
+                   [this](const PieceId& id, IoResult result) {
+                       if (id.is_mutation) return report_mutation_result(id, std::move(result));
+                       listener_.on_piece_result(id, std::move(result));
+                   }),
       tasks_(executor_) {
     const Root& root = log_.get_root();
     const Config::Controller& limits = options.config.controller;
@@ -113,9 +118,10 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .last_recovered_sequence = log_.get_last_recovered_sequence(),
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
          .map_cache_size = limits.map_cache_size / catalog_->shard_count});
-    holds_.emplace(ShardHolds::Options{options.runtime, log_, *store_, address,
-                                       options.background_threads[root.shard % options.background_threads.size()],
-                                       catalog_->shard_count});
+    stored_roots_.emplace(options.runtime, address,
+                          options.background_threads[root.shard % options.background_threads.size()]);
+    holds_.emplace(ShardHolds::Options{*stored_roots_, log_, *store_, catalog_->shard_count});
+    markers_.emplace(ShardMarkers::Options{*stored_roots_, log_, *store_, marker_gate_, *holds_});
     // A takeover from old log devices can have lost markers. New writes would then belong to existing snapshots.
     if (const Generation flushed = get_checkpoint_generation(root.checkpoint);
         flushed + 1 < catalog_->branches.next_generation) {
@@ -133,11 +139,14 @@ Task<Result<Checkpoint>> ShardOwner::read_copied_checkpoint() { return log_.get_
 Task<> ShardOwner::find_holds() {
     TaskScope scope(executor_);
     Future<Unit> search = start_task(scope, holds_->find_unlisted_holds());
+    Future<Unit> restore_point_search = start_task(scope, markers_->find_restore_points());
     co_await log_.get_backup().wait_until_no_foreign_copy();
     co_await search;
+    co_await restore_point_search;
 }
 
 void ShardOwner::apply_catalog() {
+    markers_->apply_catalog(*catalog_);
     holds_->apply_catalog(*catalog_);
     if (catalog_->restore.needed_source_ids.empty()) store_->forget_restore_sources();
     store_->set_version_tree(catalog_->version_tree);
@@ -319,7 +328,8 @@ void ShardOwner::on_commit(Record record) {
     barrier_.record_commit(header);
     admit_waiting_pieces();
     if (header.is_marker()) return;
-    report_mutation_result(
+    marker_gate_.pass_result(
+        header.sequence,
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
 
@@ -368,7 +378,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     }
     read_arrival_times_.erase(arrival);
     if (!access_.is_request_allowed(*catalog_, request)) result = {.status = IoStatus::kNoVolume};
-    listener_.on_piece_result(piece.id, std::move(result));
+    marker_gate_.pass_result(log_.get_queue().get_commit_sequence(), piece.id, std::move(result));
 }
 
 // A request that was repeated for a new owner can find its marker in the recovered log.
@@ -522,6 +532,7 @@ ShardStatus ShardOwner::get_status() const {
             .redundancy = failed_reads_.add_views(store.redundancy, get_version_tree()),
             .has_inherited_records = log_.has_inherited_records(),
             .lagging_member_mask = log_.get_root().get_lagging_slots(),
+            .slow_member_mask = log_.get_slow_members(),
             .load = load_.get_load(),
             .outage = log_.get_outage(),
             .holds = holds_->get_status(),

@@ -10,7 +10,7 @@
 #include "controller/data_path/load_meter.h"
 #include "controller/data_path/shard_barrier.h"
 #include "controller/data_path/shard_datasets.h"
-#include "controller/data_path/shard_holds.h"
+#include "controller/data_path/shard_markers.h"
 #include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
 #include "log/shard_log.h"
@@ -61,6 +61,9 @@ public:
     }
     // Called when Options::catalog has changed.
     void apply_catalog();
+    MarkerReport serve_marker_request(const MarkerRequest& request) {
+        return markers_->serve_request(request, log_.get_queue().get_last_sequence());
+    }
     ShardStatus get_status() const;
 
 private:
@@ -77,6 +80,7 @@ private:
     Task<> confirm_epoch() override;
     bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
     bool is_segment_held(const SegmentId& segment) const override { return holds_->is_segment_held(segment); }
+    bool is_segment_retained(const SegmentId& segment) const override { return markers_->is_segment_retained(segment); }
 
     // Between 0 and 1. The routers' schedulers apply it as a rate limit. At 1, nothing is admitted.
     double get_backpressure() const;
@@ -148,7 +152,10 @@ private:
     ShardDatasets datasets_{log_.get_root(), *catalog_};
     std::unique_ptr<Store> store_;
     FailedReads failed_reads_;
+    MarkerGate marker_gate_;
+    std::optional<StoredRootReader> stored_roots_;
     std::optional<ShardHolds> holds_;
+    std::optional<ShardMarkers> markers_;
     TaskScope tasks_;
 };
 

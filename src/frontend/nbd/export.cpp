@@ -17,26 +17,27 @@ bool is_valid_client_id(std::string_view id) {
     return !id.empty() && id.size() <= kMaxClientIdLength && std::ranges::all_of(id, is_valid);
 }
 
-std::optional<uint64_t> parse_number(std::string_view text) {
-    uint64_t number = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-    return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+// Fails if `value` is already set.
+template <typename T>
+bool try_parse_number(std::string_view text, std::optional<T>& value) {
+    if (value) return false;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value.emplace());
+    return error == std::errc() && end == text.end();
 }
 
 bool try_parse_query(const std::string& query, ExportName& name) {
-    std::map<std::string, std::string> values;
-    for (const absl::string_view parameter : absl::StrSplit(query, '&')) {
+    std::optional<std::string> client_id;
+    std::optional<uint64_t> generation;
+    for (const auto parameter : absl::StrSplit(query, '&')) {
         const std::pair<std::string, std::string> entry = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
-        if (!values.insert(entry).second) return false;
+        const auto& [key, value] = entry;
+        const bool is_valid = (key == "id" && try_parse_number(value, name.volume_id)) ||
+                              (key == "generation" && try_parse_number(value, generation)) ||
+                              (key == "client" && is_valid_client_id(value) && !std::exchange(client_id, value));
+        if (!is_valid) return false;
     }
-    if (const auto id = values.extract("id")) {
-        name.expected_id = parse_number(id.mapped());
-        if (!name.expected_id) return false;
-    }
-    if (values.empty()) return true;
-    const std::optional<uint64_t> generation = parse_number(values["generation"]);
-    name.client = {values["client"], generation.value_or(0)};
-    return generation && is_valid_client_id(name.client->client_id) && values.size() == 2;
+    if (client_id && generation) name.client = {*client_id, *generation};
+    return client_id.has_value() == generation.has_value();
 }
 
 // The grant of a volume does not extend to its snapshots.
@@ -45,26 +46,6 @@ bool is_visible_since(const Catalog& catalog, const Volume& volume, const HostId
     const HostAccess access = catalog.resolve_host_access(host);
     if (volume.is_snapshot() && !catalog.granted_snapshots.contains(volume.id)) return access.is_unrestricted;
     return access.is_volume_visible_since(volume.id, catalog_version);
-}
-
-const FormerClient* find_former_client(const Catalog& catalog, const Volume& volume, const ClientGeneration& client) {
-    const uint64_t key = FormerClient::make_key(volume.name, client.client_id);
-    const auto entry = std::ranges::find(catalog.former_clients, key, &FormerClient::key);
-    return entry == catalog.former_clients.end() ? nullptr : &*entry;
-}
-
-Status check_identity(const Catalog& catalog, const Volume& volume, const ExportName& name) {
-    const uint64_t id = volume.is_snapshot() ? volume.generation : volume.id;
-    if (name.expected_id == id) return {};
-    if (name.expected_id) {
-        return make_error(StatusCode::kFailedPrecondition, "{} has id {}, and the client expects id {}", volume.name,
-                          id, *name.expected_id);
-    }
-    const FormerClient* former = name.client ? find_former_client(catalog, volume, *name.client) : nullptr;
-    if (former == nullptr || former->volume == volume.id) return {};
-    return make_error(StatusCode::kFailedPrecondition,
-                      "client {} has used another volume named {}, with id {}: to open the current one, append &id={}",
-                      name.client->client_id, volume.name, former->volume, volume.id);
 }
 
 std::optional<uint64_t> find_recorded_generation(const Volume& volume, const ClientGeneration& client) {
@@ -79,10 +60,11 @@ Result<ExportName> parse_export_name(std::string_view text) {
     ExportName name{std::string(text.substr(0, separator))};
     if (separator == std::string_view::npos) return name;
     if (try_parse_query(std::string(text.substr(separator + 1)), name)) return name;
-    return make_error(StatusCode::kInvalidArgument,
-                      "malformed export name: use VOLUME, VOLUME?id=N or VOLUME?client=ID&generation=N, where ID has 1 "
-                      "to {} characters of [A-Za-z0-9._-] and N is a decimal number",
-                      kMaxClientIdLength);
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "malformed export name: use VOLUME, VOLUME?id=N or VOLUME?[id=N&]client=ID&generation=N, where ID has 1 to {} "
+        "characters of [A-Za-z0-9._-] and N is a decimal number",
+        kMaxClientIdLength);
 }
 
 Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& name, const HostIdentity& host) {
@@ -93,9 +75,13 @@ Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& na
                           "no such {0} is granted to {1}: see `vdarray {0} list` and `vdarray host grant`",
                           SnapshotName::parse(name.volume_name) ? "snapshot" : "volume", host.address);
     }
-    RETURN_IF_ERROR(check_identity(catalog, *volume, name));
-    return *std::move(volume);
+    const uint32_t id = volume->is_snapshot() ? volume->generation : volume->id;
+    if (name.volume_id.value_or(id) == id) return *std::move(volume);
+    return make_error(StatusCode::kNotFound, "{0} {1} has id {2}, not {3}: see `vdarray {0} list --json`",
+                      volume->is_snapshot() ? "snapshot" : "volume", volume->name, id, *name.volume_id);
 }
+
+bool is_host_exclusive(const HostAccess& access) { return access.host != nullptr && !access.host->allows_multi_conn; }
 
 Status check_export(const Catalog& catalog, const Export& target) {
     if (!target.view.is_head()) {
@@ -105,12 +91,16 @@ Status check_export(const Catalog& catalog, const Export& target) {
                           target.view.generation);
     }
     const Volume* volume = catalog.find_volume(target.volume);
-    if (volume == nullptr || !is_visible_since(catalog, *volume, target.host, target.catalog_version)) {
+    const HostAccess access = catalog.resolve_host_access(target.host);
+    if (volume == nullptr || !access.is_volume_visible_since(target.volume, target.catalog_version)) {
         return make_error(StatusCode::kNotFound, "volume {} was deleted, or its grant was revoked", target.volume);
     }
     if (volume->get_view() != target.view) {
         return make_error(StatusCode::kNotFound, "volume {} was rolled back", volume->name);
     }
+    if (is_host_exclusive(access) != target.exclusive_writer.has_value())
+        return make_error(StatusCode::kFailedPrecondition, "the multi-conn setting of host {} changed",
+                          access.host_name);
     if (!target.client) return {};
     const uint64_t highest = find_recorded_generation(*volume, *target.client).value_or(0);
     if (highest <= target.client->generation) return {};
@@ -118,10 +108,9 @@ Status check_export(const Catalog& catalog, const Export& target) {
                       target.client->generation, target.client->client_id, highest);
 }
 
-Status record_client(Catalog& catalog, const Export& target, const std::string& volume_name) {
+Status record_generation(Catalog& catalog, const Export& target) {
     RETURN_IF_ERROR(check_export(catalog, target));
     Volume& volume = catalog.volumes.at(target.volume);
-    if (volume.name != volume_name) return make_error(StatusCode::kNotFound, "volume {} was renamed", volume_name);
     // Evicting a client would lift the fence on its older generations.
     if (!find_recorded_generation(volume, *target.client) && volume.client_generations.size() >= kMaxClientsPerVolume) {
         return make_error(StatusCode::kFailedPrecondition,
@@ -129,21 +118,37 @@ Status record_client(Catalog& catalog, const Export& target, const std::string& 
                           kMaxClientsPerVolume);
     }
     volume.client_generations[target.client->client_id] = target.client->generation;
-    const uint64_t key = FormerClient::make_key(volume.name, target.client->client_id);
-    std::erase_if(catalog.former_clients, [key](const FormerClient& former) { return former.key == key; });
     return {};
 }
 
-bool is_client_recorded(const Catalog& catalog, const Export& target) {
+bool is_generation_recorded(const Catalog& catalog, const Export& target) {
     const Volume* volume = catalog.find_volume(target.volume);
-    return volume != nullptr && find_recorded_generation(*volume, *target.client) == target.client->generation &&
-           find_former_client(catalog, *volume, *target.client) == nullptr;
+    return volume != nullptr && find_recorded_generation(*volume, *target.client) == target.client->generation;
 }
 
 WriterIdentity make_writer_identity(const Export& target) {
-    if (!target.client) return {};
-    const uint64_t host = hash_host_name(target.client->client_id);
-    return {.host = host, .association = host + target.client->generation};
+    WriterIdentity writer;
+    if (target.client) {
+        writer.host = hash_host_name(target.client->client_id);
+        writer.association = writer.host + target.client->generation;
+    }
+    if (target.exclusive_writer) {
+        writer.exclusive_host = hash_host_name("host/" + target.host.name_hint);  // Differs from every client id.
+        writer.association = target.exclusive_writer->association;
+        if (!target.client) writer.host = writer.exclusive_host;
+    }
+    return writer;
+}
+
+Task<Status> commit_client_update(VolumeService& service, CatalogUpdate update) {
+    // Each failed update restarts its batch with a copy of the catalog, and thousands outlast the catalog's lock.
+    const auto edit_status = std::make_shared<Status>();
+    const CatalogUpdate infallible_update = [update = std::move(update), edit_status](Catalog& catalog) {
+        *edit_status = update(catalog);
+        return Status();
+    };
+    const Status status = (co_await service.update_catalog(infallible_update)).status();
+    co_return status.ok() ? *edit_status : status;
 }
 
 }  // namespace vdarray::nbd

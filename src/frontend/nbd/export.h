@@ -16,16 +16,16 @@ struct ClientGeneration {
     uint64_t generation = 0;
 };
 
-// `VOLUME` or `VOLUME@SNAPSHOT`, optionally followed by `?id=N`, `?client=ID&generation=N` or both, joined by `&`.
+// `VOLUME` or `VOLUME@SNAPSHOT`, optionally with a query of `id=N`, `client=ID&generation=N`, or both.
 struct ExportName {
     std::string volume_name;
+    std::optional<VolumeId> volume_id;  // For a snapshot, its generation.
     std::optional<ClientGeneration> client;
-    std::optional<uint64_t> expected_id;  // The id of the volume, or the generation of the snapshot.
 };
 
 Result<ExportName> parse_export_name(std::string_view text);
 
-// Fails if the volume or snapshot is hidden from `host`, or if it may not be the one that the client expects.
+// Fails if the volume or snapshot is hidden from `host`, or has another id than `name.volume_id`.
 Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& name, const HostIdentity& host);
 
 // Absent for base:allocation. Otherwise the snapshot whose differences from the export it reports.
@@ -42,14 +42,24 @@ struct Export {
     HostIdentity host;
     std::optional<ClientGeneration> client;
     bool has_structured_replies = false;
-    std::vector<MetaContext> contexts;  // Their ids are consecutive from kFirstContextId.
+    std::vector<MetaContext> contexts;          // Their ids are consecutive from kFirstContextId.
+    std::optional<NbdWriter> exclusive_writer;  // Set if the host is exclusive, except for a snapshot.
+    ControllerIndex controller = 0;
+    std::string session_key;
+    std::optional<NbdSession> session;  // The stored session that counts this connection.
 };
 
-// Fails if the view is gone or hidden from the host, or if the client has opened a higher generation.
+bool is_host_exclusive(const HostAccess& access);
+// Fails if the volume is gone, rolled back or hidden from the host, if the host's multi-conn setting has changed, or if
+// the client has opened a higher generation.
 Status check_export(const Catalog& catalog, const Export& target);
-// For an export with a client, which has opened it under `volume_name`. Leaves `catalog` unchanged if it fails.
-Status record_client(Catalog& catalog, const Export& target, const std::string& volume_name);
-bool is_client_recorded(const Catalog& catalog, const Export& target);
+// For an export with a client. Leaves `catalog` unchanged if it fails.
+Status record_generation(Catalog& catalog, const Export& target);
+bool is_generation_recorded(const Catalog& catalog, const Export& target);
 WriterIdentity make_writer_identity(const Export& target);
+
+// `update` must leave the catalog unchanged if it fails.
+Task<Status> commit_client_update(VolumeService& service, CatalogUpdate update);
+constexpr Duration kUpdateRetryInterval = 100ms;
 
 }  // namespace vdarray::nbd

@@ -1,5 +1,6 @@
 #include "frontend/nbd/negotiation.h"
 
+#include "controller/nbd_sessions.h"
 #include "frontend/nbd/meta_contexts.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/transmission.h"
@@ -10,7 +11,6 @@ namespace vdarray::nbd {
 namespace {
 
 constexpr size_t kMaxOptionSize = 16 * kKiB;
-constexpr Duration kUpdateRetryInterval = 100ms;
 
 // Reads the fields of an option. After an overrun, every result is empty and is_complete() is false.
 class OptionReader {
@@ -36,16 +36,20 @@ private:
 };
 
 ExportDescription describe_export(const Export& target) {
-    constexpr uint16_t kFlags = kExportHasFlags | kExportSendFlush | kExportMultiConnection;
+    constexpr uint16_t kFlags = kExportHasFlags | kExportSendFlush;
     constexpr uint16_t kWritableFlags = kExportSendFua | kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
     return {target.size_bytes, kFlags | (target.view.is_head() ? kWritableFlags : kExportReadOnly) |
-                                   (target.has_structured_replies ? kExportSendDontFragment : 0)};
+                                   (target.has_structured_replies ? kExportSendDontFragment : 0) |
+                                   (target.exclusive_writer ? 0 : kExportMultiConnection)};
 }
 
 class Negotiation final : public ClientConnection {
 public:
-    Negotiation(ConnectionContext context, PooledFrontend& frontend)
-        : ClientConnection(std::move(context)), frontend_(frontend), host_{get_peer_address().host} {}
+    Negotiation(ConnectionContext context, PooledFrontend& frontend, ConnectionRecorder& recorder)
+        : ClientConnection(std::move(context)),
+          frontend_(frontend),
+          recorder_(recorder),
+          host_{get_peer_address().host} {}
 
 private:
     enum class Input { kClientFlags, kOptionHeader, kOptionData };
@@ -198,8 +202,8 @@ private:
         const Result<ExportName> name = parse_export_name(text);
         CO_RETURN_IF_ERROR(name.status());
         const CatalogSnapshot catalog = co_await wait_for_catalog();
-        const HostIdentity host{.address = host_.address,
-                                .name_hint = std::string(catalog->resolve_host_access(host_).host_name)};
+        const HostAccess access = catalog->resolve_host_access(host_);
+        const HostIdentity host{.address = host_.address, .name_hint = std::string(access.host_name)};
         const Result<Volume> volume = find_exported_volume(*catalog, *name, host);
         CO_RETURN_IF_ERROR(volume.status());
         Export target{.volume = volume->id,
@@ -210,27 +214,17 @@ private:
                       .catalog_version = catalog->version,
                       .host = host,
                       .client = volume->is_snapshot() ? std::nullopt : name->client,
-                      .has_structured_replies = has_structured_replies_};
+                      .has_structured_replies = has_structured_replies_,
+                      .session_key = make_session_key(name->volume_name, name->volume_id)};
         if (context_export_name_ == text) target.contexts = selected_contexts_;
-        CO_RETURN_IF_ERROR(check_export(*catalog, target));
-        if (is_opening && target.client && !is_client_recorded(*catalog, target)) {
-            CO_RETURN_IF_ERROR(co_await store_client(target, volume->name));
-        }
+        // A client that cannot write needs neither a session nor a fence.
+        if (volume->is_snapshot()) co_return target;
+        if (is_host_exclusive(access))
+            target.exclusive_writer = {.open_version = catalog->version,
+                                       .association = get_pool().get_runtime().random.generate_id()};
+        CO_RETURN_IF_ERROR(check_new_connection(*catalog, target));
+        if (is_opening) CO_RETURN_IF_ERROR(co_await recorder_.record_connection(catalog, target));
         co_return target;
-    }
-
-    Task<Status> store_client(const Export& target, const std::string& name) {
-        // Each failed update restarts its batch with a copy of the catalog, and thousands outlast the catalog's lock.
-        const auto edit_status = std::make_shared<Status>();
-        const CatalogUpdate update = [target, name, edit_status](Catalog& catalog) {
-            *edit_status = record_client(catalog, target, name);
-            return Status();
-        };
-        while (true) {
-            const Result<CatalogSnapshot> updated = co_await get_service().update_catalog(update);
-            if (!absl::IsUnavailable(updated.status())) co_return updated.ok() ? *edit_status : updated.status();
-            co_await sleep_for(kUpdateRetryInterval);
-        }
     }
 
     void start_transmission(const Export& target) {
@@ -254,6 +248,7 @@ private:
     }
 
     PooledFrontend& frontend_;
+    ConnectionRecorder& recorder_;
     const HostIdentity host_;
     Input input_ = Input::kClientFlags;
     std::pair<bool, VolumeId> last_described_key_;  // Snapshots are listed after volumes.
@@ -267,8 +262,9 @@ private:
 
 }  // namespace
 
-std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend) {
-    return std::make_unique<Negotiation>(std::move(context), frontend);
+std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend,
+                                                   ConnectionRecorder& recorder) {
+    return std::make_unique<Negotiation>(std::move(context), frontend, recorder);
 }
 
 }  // namespace vdarray::nbd

@@ -71,15 +71,6 @@ TEST_F(VolumeDeletionTest, FamilyIsDroppedOnlyWithItsLastVolume) {
                 ElementsAre(testing::Field(&DeletedVolume::id, kData)));
 }
 
-TEST_F(VolumeDeletionTest, PendingHoldKeepsAVolumeThatIsDeletedAndThenPurged) {
-    catalog.holds[catalog.next_hold_id++] = {"nightly"};
-    delete_volume(catalog, kData, kTimeMs);
-    purge_volume(catalog, kData);
-    EXPECT_THAT(list_removable_volumes(catalog), IsEmpty());
-    catalog.holds.begin()->second.state = HoldState::kActive;
-    EXPECT_THAT(list_removable_volumes(catalog), ElementsAre(kData));
-}
-
 TEST_F(VolumeDeletionTest, UndeleteDoesNotReviveAnEarlierRequest) {
     ASSERT_EQ(set_grants(catalog, "db", {"data"}, true), Status());
     const uint64_t request_version = ++catalog.version;
