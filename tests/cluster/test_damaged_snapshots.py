@@ -6,7 +6,7 @@ import shutil
 import nbd
 import pytest
 
-from harness import DRIVES, MIB
+from harness import CONTROLLERS, DRIVES, MIB
 
 SETTINGS = {"log.device_size": "32MiB", "store.flush_age": "1h"}
 
@@ -20,7 +20,7 @@ def copy_log_devices(cluster, names):
 
 
 def force_copied_log_devices(cluster, names):
-    nodes = [node["name"] for node in cluster.get_nodes() if node["name"] != "object-store"]
+    nodes = [*DRIVES, *CONTROLLERS]
     cluster.kill_nodes(*nodes)
     for name in names:
         shutil.move(cluster.scratch_directory / name, cluster.get_node(name)["log_path"])
