@@ -123,7 +123,7 @@ def test_a_restore_uses_a_later_hold_that_a_restart_separates_from_the_root_copi
 
 def test_a_restore_prefers_the_hold_of_a_backup_without_root_copies_to_an_older_bucket(make_cluster):
     backup, array_id, _ = start_filled_cluster(make_cluster)
-    cluster = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(backup)})
+    cluster = start_blank_cluster(make_cluster, backup, {"restore_source": get_endpoint_setting(backup)})
     wait_until_restorable(backup)
     copy_bucket(backup, cluster)
     contents = write_volumes(backup)
@@ -153,7 +153,7 @@ def test_an_unrelated_array_does_not_hide_a_restore_that_never_started(make_clus
 
 def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_cluster):
     cluster, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, source, {})
+    backup = start_blank_cluster(make_cluster, cluster, {})
     first_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(cluster, backup)
     cluster.run_cli("array", "release", "nightly")
@@ -342,7 +342,7 @@ def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
     sibling.run_cli("array", "hold", "nightly")
     sibling_id = run_restore(replace_nodes(sibling), "--hold", "nightly")["array_id"]
     sibling.start().wait_until_healthy()
-    cluster = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(sibling)})
+    cluster = start_blank_cluster(make_cluster, sibling, {"object_store": get_endpoint_setting(sibling)})
     assert not run_restore(cluster, "--hold", "nightly", "--array-id", source_id)["is_drill"]
     cluster.start().wait_for_status(lambda status: f"Array {sibling_id}" in str(status["problems"]),
                                     "the running sibling is reported", 30)
