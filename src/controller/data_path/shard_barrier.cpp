@@ -30,7 +30,7 @@ Task<bool> ShardBarrier::release_writes(Generation generation) {
     // A successor, which holds nothing, can have taken over after the marker was committed.
     co_await queue_.confirm_epoch();
     while (committed_generation_ < generation) co_await marker_committed_.wait();
-    co_return true;
+    co_return committed_generation_ == generation;  // A later marker can have replaced a waiting one.
 }
 
 }  // namespace vdarray
