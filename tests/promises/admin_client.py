@@ -32,9 +32,13 @@ class AdminClient:
 
     async def list_names(self, noun):
         """noun is "volume" or "snapshot"."""
-        while not (command := await self._run_command([noun, "list"])).is_acknowledged:
-            await asyncio.sleep(RETRY_INTERVAL)
-        return {entry["name"] for entry in command.output}
+        return {entry["name"] for entry in await self._repeat_command(noun, "list")}
+
+    async def clear_sessions(self, volume_name):
+        """Lets the clients that sent no NBD_CMD_DISC open the volume again."""
+        for session in await self._repeat_command("host", "sessions"):
+            if session["is_outdated"] and session["export_name"] == volume_name:
+                await self._repeat_command("host", "clear-sessions", session["address"], volume_name)
 
     async def apply_change(self, *arguments, creates=None, removes=None):
         """Repeats a command until it succeeds, or the list has the name `creates` or lacks the name `removes`.
@@ -52,6 +56,11 @@ class AdminClient:
                 return attempts
             if removes and removes not in await self.list_names(arguments[0]):
                 return attempts
+
+    async def _repeat_command(self, *arguments):
+        while not (command := await self._run_command(list(arguments))).is_acknowledged:
+            await asyncio.sleep(RETRY_INTERVAL)
+        return command.output
 
     async def _run_command(self, arguments):
         start_time = get_time()

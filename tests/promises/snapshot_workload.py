@@ -132,6 +132,7 @@ class SnapshotWorkload:
             await self._snapshot_clone(clone)
         source = random.choice(self._get_snapshots(clone))
         attempts = await self._admin.apply_change("volume", "rollback", source, "--force")
+        await self._admin.clear_sessions(clone)
         if len(attempts) == 1:
             await self._add_clone_snapshot(attempts[0].output["undo_snapshots"][0])
         self._record_step("rollback", clone, source=source)
@@ -149,6 +150,7 @@ class SnapshotWorkload:
             return
         await asyncio.sleep(random.expovariate(2))
         await self._admin.apply_change("volume", "undelete", clone, creates=clone)
+        await self._admin.clear_sessions(clone)
         self._record_step("undelete", clone, source=clone)
         if snapshots := self._get_snapshots(clone):
             await self._admin.apply_change("host", "grant", BACKUP_HOST, *snapshots)
@@ -198,6 +200,7 @@ class SnapshotWorkload:
 
     async def _purge_clone(self, clone):
         await self._admin.apply_change("volume", "delete", clone, "--force", "--purge", removes=clone)
+        await self._admin.clear_sessions(clone)
         self._remove_clone(clone)
 
     def _remove_clone(self, clone):

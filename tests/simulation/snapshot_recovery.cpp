@@ -21,12 +21,12 @@ public:
             set_key_file(scenario, index, {context_.config.encryption.keys.back(), kNewKey});
     }
 
-    // The hold must have every export of the time of its request, whatever was deleted or collected since.
+    // The hold must have its exports unchanged, whatever was deleted or collected since.
     void restore_hold() {
         Timer timer(context_.client.executor);
         timer.start(generate_delay(), [this] { workload_.schedule_hold(kHoldName); });
         run_faults();
-        while (workload_.get_held_exports().empty()) run_operations();
+        while (timer.is_pending() || workload_.is_hold_scheduled()) run_operations();
         if (!context_.try_run_task(scenario_.admin.create_hold(kHoldName), kCompletionTimeout))
             context_.abort_run("progress", "the hold stays pending");
         run_operations();

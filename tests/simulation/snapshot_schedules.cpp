@@ -93,7 +93,9 @@ void lose_the_markers_of_a_drive_group(Script& script) {
     script.wait_for(100ms);
     script.set_bucket_reachable(true);
     script.injector.heal_all();
-    workload.expect_restored_snapshots();
+    workload.set_read_errors_allowed(true);  // A snapshot without its marker is damaged.
+    const std::vector<std::string> volumes = workload.list_volumes();
+    workload.expect_restored_snapshots({volumes.begin(), volumes.end()});
 }
 
 }  // namespace

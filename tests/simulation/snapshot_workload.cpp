@@ -164,6 +164,7 @@ Task<> SnapshotWorkload::roll_back(std::string name) {
     spdlog::info("rolling back to {}, with {}", name, undo_name);
     const CatalogSnapshot catalog = co_await scenario_.admin.update_catalog([=](Catalog& updated) {
         if (find_requested_snapshot(updated, updated.find_volume(volume)->id, undo_name) != nullptr) return Status();
+        updated.nbd_sessions.erase(volume);  // As `host clear-sessions` does. The chain sends no NBD_CMD_DISC.
         return roll_back_volumes(updated, {name}, undo_name, /*time_ms=*/0);
     });
     if (!co_await wait_for_activation(undo_name, catalog->find_volume(volume)->id)) {
@@ -235,7 +236,13 @@ Task<> SnapshotWorkload::run_random_operations() {
         chain_.resume_writes();
         co_await sleep_for(context_.random.generate_log_duration(1ms, kMaxOperationDelay));
         if (!scheduled_hold_.empty()) co_await request_hold(std::exchange(scheduled_hold_, {}));
+        const bool is_hold_active = std::ranges::any_of(
+            scenario_.array.get_catalog()->holds, [](const auto& entry) { return is_hold_taken(entry.second.state); });
         co_await run_random_operation();
+        if (is_hold_active) continue;
+        std::erase_if(held_exports_, [this](const std::string& name) {
+            return !snapshots_.contains(name) && !chain_.get_images().contains(name);
+        });
     }
 }
 

@@ -26,7 +26,7 @@ def detect_fault():
         for volume in small_volumes:
             cluster.write_volume(volume, os.urandom(4 * harness.KIB))
             if not IS_CONTROL:
-                cluster.run_cli("volume", "delete", volume, "--force")
+                cluster.run_cli("volume", "delete", volume, "--force", "--purge")
             cluster.wait_until_flushed()
         cluster.stop()
         for path in list((cluster.directory / harness.OBJECT_STORE).glob("*+strips+*")):
@@ -34,7 +34,7 @@ def detect_fault():
         for name in harness.DRIVES:
             shutil.rmtree(cluster.directory / name / "data")
         for volume in cluster.start().list_volumes():
-            cluster.run_cli("volume", "delete", volume)
+            cluster.run_cli("volume", "delete", volume, "--purge")
         with contextlib.suppress(AssertionError):
             cluster.wait_for_status(is_recovered, "the lost runs are released", 20)
         status = cluster.get_status()

@@ -26,7 +26,7 @@ def detect_fault():
         if IS_CONTROL:
             cluster.run_cli("volume", "limit", "limited", "--bandwidth", 0)
         for name in ("limited", "unlimited"):
-            cluster.run_cli("volume", "delete", name)
+            cluster.run_cli("volume", "delete", name, "--purge")
         start_time = time.monotonic()
         while True:
             status, elapsed = cluster.get_status(), time.monotonic() - start_time

@@ -40,12 +40,12 @@ def detect_fault():
         cluster.start()
         if not IS_CONTROL:
             assert "is partial" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "30s")
-        cluster.run_cli("volume", "delete", "damaged")
+        cluster.run_cli("volume", "delete", "damaged", "--purge")
         cluster.wait_for_status(lambda status: status["capacity"]["used_bytes"] < harness.MIB, "the space is free")
         for _ in range(30):
             cluster.write_volume("ledger", os.urandom(DATA_SIZE))
             cluster.wait_until_flushed()
-        cluster.run_cli("volume", "delete", "ledger", "--force")
+        cluster.run_cli("volume", "delete", "ledger", "--force", "--purge")
         with contextlib.suppress(AssertionError):
             harness.wait_until(lambda: get_bucket_size(cluster) < MAX_BUCKET_SIZE, "the garbage is deleted", 12)
         status, bucket_size = cluster.get_status(), get_bucket_size(cluster)

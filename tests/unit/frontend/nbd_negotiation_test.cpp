@@ -111,9 +111,10 @@ TEST_F(NbdNegotiationTest, ClientOpensAnotherVolumeOfTheSameNameOnlyByItsId) {
     publish_catalog_edit([&](Catalog& catalog) { delete_volume(catalog, volume, 0); });
     const VolumeId successor = add_granted_volume("data", 0);
     EXPECT_EQ(connect_client().open_export("data?client=db&generation=2"), OptionReply::kErrorPolicy);
-    EXPECT_EQ(connect_client().open_export(fmt::format("data?id={}", volume)), OptionReply::kErrorPolicy);
-    open_client("data?client=other&generation=1");
+    EXPECT_EQ(connect_client().open_export(fmt::format("data?id={}", volume)), OptionReply::kErrorUnknownExport);
+    EXPECT_EQ(connect_client().open_export("data?client=other&generation=1"), OptionReply::kErrorPolicy);
     open_client(fmt::format("data?client=db&generation=2&id={}", successor));
+    publish_catalog_edit([](Catalog& catalog) { catalog.nbd_sessions.erase("data"); });
     open_client("data?client=db&generation=3");
 }
 
