@@ -106,8 +106,8 @@ private:
                                  .metrics = StoreMetrics(simulation_.get_runtime().metrics)};
         RunWriter writer(context, context.metrics.map, {kBottomTier, true, std::move(segments)});
         for (uint64_t index = 0; index < get_entry_count(); ++index) {
-            const BlockKey key =
-                make_block_key(1 + index / blocks_per_volume_, index % blocks_per_volume_ * kBlockSize);
+            const BlockKey key = make_block_key(static_cast<FamilyId>(1 + index / blocks_per_volume_),
+                                                index % blocks_per_volume_ * kBlockSize);
             writer.add_entry({{key, key + 1}, generate_location(segment_count)});
             if (index % kMiB == 0) co_await writer.yield_thread();
         }
@@ -181,7 +181,7 @@ private:
     Task<> read_random_blocks(size_t count) {
         for (; count > 0; --count) {
             const Result<Buffer> block =
-                co_await harness_->get_store().read({generate_volume()}, generate_offset(), kBlockSize);
+                co_await harness_->get_store().read({BranchId{generate_volume()}}, generate_offset(), kBlockSize);
             ASSERT_INVARIANT(block.ok() && block->data()[0] == storage_.get_block().data()[0], "wrong block");
         }
     }
@@ -229,11 +229,11 @@ private:
         const StoreMetrics metrics(simulation_.get_runtime().metrics);
         BlockMap map(reader, kMapCacheSize, metrics);
         std::vector<BlockKey> keys;
-        while (keys.size() < kKeyCount) keys.push_back(make_block_key(generate_volume(), generate_offset()));
+        while (keys.size() < kKeyCount) keys.push_back(make_block_key(FamilyId{generate_volume()}, generate_offset()));
         Stopwatch stopwatch;
         for (size_t round = 0; round <= kRoundCount; ++round) {
             for (const BlockKey key : keys) {
-                const VersionFilter filter(get_block_volume(key));
+                const VersionFilter filter(get_block_family(key));
                 BlockLookup lookup;
                 const Status status = co_await map.find_blocks(runs, filter, key, {&lookup, 1});
                 ASSERT_INVARIANT(status.ok() && lookup.address, "key={} is absent", key);

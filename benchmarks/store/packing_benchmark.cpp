@@ -58,7 +58,7 @@ void measure_encryption(const Buffer& block) {
     const auto measure_encoding = [&](bool is_encrypted) {
         return measure_microseconds_per_block([&](size_t) {
             record = {{.length = kBlockSize, .is_encrypted = is_encrypted}, block};
-            encode_payload(record, /*family=*/0, cipher, arena, /*defers_compression=*/false);
+            encode_payload(record, FamilyId(), cipher, arena, /*defers_compression=*/false);
         });
     };
     const double plaintext = measure_encoding(false);

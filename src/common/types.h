@@ -75,6 +75,12 @@ using Sequence = uint64_t;  // The first record of a shard has sequence 1.
 using ShardId = uint16_t;   // Data shards are 0 to shard_count - 1.
 using ControllerIndex = uint8_t;
 
+// A volume writes to a branch, which belongs to a family. See format/versions.h.
+enum class BranchId : uint32_t {};
+enum class FamilyId : uint32_t {};
+constexpr uint32_t to_number(BranchId branch) { return static_cast<uint32_t>(branch); }
+constexpr uint32_t to_number(FamilyId family) { return static_cast<uint32_t>(family); }
+
 constexpr size_t kMaxShardCount = 256;
 constexpr ShardId kCatalogShard = 0xffff;
 

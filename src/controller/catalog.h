@@ -42,7 +42,7 @@ struct Volume {
     // The volume is purged. The leader removes the entry, upon which its shard frees the blocks.
     bool is_deleting = false;
     std::map<std::string, uint64_t> client_generations;  // Highest generation opened by each NBD client id.
-    BranchId branch = 0;                                 // 0: its first branch.
+    BranchId branch = kNoBranch;                         // kNoBranch: its first branch.
     Generation generation = kHeadGeneration;             // Of the snapshot that this describes.
     Generation origin_generation = 0;                    // Of the snapshot that it was cloned from, or 0.
     std::string origin_name;                             // The name that this snapshot had then.
@@ -54,7 +54,7 @@ struct Volume {
     HoldId legacy_hold_id_limit = kNoHold;
 
     bool is_snapshot() const { return generation != kHeadGeneration; }
-    VolumeView get_view() const { return {branch == 0 ? id : branch, generation}; }
+    VolumeView get_view() const { return {branch == kNoBranch ? BranchId{id} : branch, generation}; }
     // The argument of VolumeService::attach_volume. That of a snapshot is a hash, and differs from every volume id.
     VolumeId get_attachment_id() const;
 
@@ -125,7 +125,7 @@ struct NbdSession {
     std::string host_name;  // Empty for a loopback address.
     VolumeId volume = 0;
     uint64_t catalog_version = 0;  // Identifies the grant: `volume` was visible to `address` in this version.
-    BranchId branch = 0;           // See Volume::branch. A rollback changes it.
+    BranchId branch = kNoBranch;   // See Volume::branch. A rollback changes it.
     std::array<uint32_t, kControllerCount> connection_counts{};
     std::array<uint32_t, kControllerCount>
         view_counters{};  // Of the view in which each controller last added a connection.

@@ -13,7 +13,7 @@ namespace vdarray {
 // One volume of a snapshot.
 struct SnapshotMember {
     VolumeId volume = 0;
-    BranchId branch = 0;
+    BranchId branch = kNoBranch;
     uint64_t size_bytes = 0;
 
     VDARRAY_FIELDS(volume, branch, size_bytes)

@@ -119,11 +119,11 @@ std::set<VolumeId> list_removable_volumes(const Catalog& catalog) {
 
 std::vector<DeletedVolume> list_emptied_families(const Catalog& catalog, const std::set<VolumeId>& ids) {
     const std::shared_ptr<const VersionTree> tree = make_version_tree(catalog);
-    std::map<VolumeId, ShardId> family_shards;
-    std::set<VolumeId> remaining_families;
+    std::map<FamilyId, ShardId> family_shards;
+    std::set<FamilyId> remaining_families;
     for (const Volume* volume : list_volume_entries(catalog)) {
         if (volume->is_snapshot()) continue;
-        const VolumeId family = tree->make_filter(volume->get_view())->get_family();
+        const FamilyId family = tree->make_filter(volume->get_view())->get_family();
         if (ids.contains(volume->id)) {
             family_shards[family] = volume->shard;
         } else {
@@ -132,7 +132,7 @@ std::vector<DeletedVolume> list_emptied_families(const Catalog& catalog, const s
     }
     std::vector<DeletedVolume> families;
     for (const auto& [family, shard] : family_shards) {
-        if (!remaining_families.contains(family)) families.push_back({family, shard});
+        if (!remaining_families.contains(family)) families.push_back({to_number(family), shard});
     }
     return families;
 }

@@ -72,7 +72,7 @@ struct IoRequest {
     std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
     std::optional<RequestStream> stream;          // For a resubmitted write: IoResult::stream of its refusal.
 
-    VolumeView get_view() const { return {view.branch == 0 ? volume : view.branch, view.generation}; }
+    VolumeView get_view() const { return {view.branch == kNoBranch ? BranchId{volume} : view.branch, view.generation}; }
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, view, base_view, hold_timeout_ms, host,
                    catalog_version)
 };

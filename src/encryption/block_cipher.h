@@ -22,7 +22,7 @@ bool is_compression_deferred(ByteSpan block);
 // Where a plaintext belongs. It is authenticated as it is laid out in memory.
 struct BlockPosition {
     uint64_t block_offset = 0;  // In the volume.
-    VolumeId family = 0;
+    FamilyId family{};
     uint32_t sector_mask = 0xff;  // Bit `index` is set if the plaintext has sector `index` of the block.
 };
 

@@ -11,8 +11,8 @@
 namespace vdarray {
 
 // kLostWrite replaces a write whose payload is destroyed. Reads of its range fail until that is overwritten.
-// A marker starts the generation in RecordHeader::volume, and has no range or origin. kDropVolume has a family there,
-// and deletes all of its branches. Other records have their branch there. See format/versions.h.
+// A marker starts the generation in RecordHeader::branch, and has no range or origin. kDropVolume has a first branch
+// there, and deletes its whole family. See format/versions.h.
 enum class Operation : uint8_t {
     kWrite = 1,
     kZeroRange = 2,
@@ -38,7 +38,7 @@ struct RecordHeader {
     uint64_t compressed_unit_count : 12 = 0;  // The payload's size in kCompressedUnitSize, or 0 if it is uncompressed.
     uint64_t origin_session = 0;
     uint64_t origin_piece = 0;
-    VolumeId volume = 0;
+    BranchId branch{};
     uint32_t payload_checksum = 0;  // CRC32C of the whole payload, as it is logged.
     ShardId shard = 0;
     uint16_t commit_distance = 0;  // `sequence` minus the highest sequence committed when the record was created.
@@ -49,6 +49,7 @@ struct RecordHeader {
     Sequence get_commit_sequence() const { return sequence - commit_distance; }
     bool is_compressed() const { return compressed_unit_count > 0; }
     bool is_marker() const { return operation == Operation::kMarker || operation == Operation::kRepeatedMarker; }
+    uint32_t get_marker_generation() const { return to_number(branch); }
     bool is_write() const { return operation == Operation::kWrite || operation == Operation::kLostWrite; }
     // The bytes that the host wrote.
     size_t get_data_size() const { return operation == Operation::kWrite ? length : 0; }

@@ -3,20 +3,21 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace vdarray {
 
 Result<BranchId> BranchTable::add_branch(VolumeView origin) {
     if (next_branch_id > kMaxBranchId) {
         return make_error(StatusCode::kResourceExhausted, "the array has reached its limit of {} clones and rollbacks",
-                          kMaxBranchId + 1 - kFirstDerivedBranchId);
+                          to_number(kMaxBranchId) + 1 - to_number(kFirstDerivedBranchId));
     }
     origins.emplace(next_branch_id, origin);
-    return next_branch_id++;
+    return std::exchange(next_branch_id, BranchId{to_number(next_branch_id) + 1});
 }
 
 void BranchTable::skip_ids(uint32_t count) {
-    const BranchId end = std::min<uint64_t>(uint64_t{next_branch_id} + count, kMaxBranchId + 1);
+    const BranchId end{std::min(to_number(next_branch_id) + count, to_number(kMaxBranchId) + 1)};
     skipped_branches.emplace(next_branch_id, end);
     next_branch_id = end;
     next_generation += count;

@@ -14,15 +14,18 @@ namespace vdarray {
 using Generation = uint32_t;
 constexpr Generation kHeadGeneration = 0;
 
-// One line of writes. The first branch of a volume has the volume's id. A clone or a rollback starts a derived branch.
-// A first branch and all that derive from it are a family, which has the id of the first branch.
-using BranchId = VolumeId;
-constexpr BranchId kFirstDerivedBranchId = 1U << 25;
-constexpr BranchId kMaxBranchId = 2 * kFirstDerivedBranchId - 2;
+// A branch is one line of writes. The first branch of a volume has the volume's id. A clone or a rollback starts a
+// derived branch. A first branch and all that derive from it are a family, which has the id of the first branch.
+constexpr BranchId kNoBranch{0};
+constexpr BranchId kFirstDerivedBranchId{1U << 25};
+constexpr BranchId kMaxBranchId{2 * to_number(kFirstDerivedBranchId) - 2};
+
+constexpr BranchId get_first_branch(FamilyId family) { return BranchId{to_number(family)}; }
+constexpr FamilyId get_first_branch_family(BranchId first_branch) { return FamilyId{to_number(first_branch)}; }
 
 // A snapshot of a branch, or its writable head.
 struct VolumeView {
-    BranchId branch = 0;
+    BranchId branch = kNoBranch;
     Generation generation = kHeadGeneration;
 
     bool is_head() const { return generation == kHeadGeneration; }

@@ -299,7 +299,8 @@ private:
         }
         for (const RecordHeader& header : lost_writes) {
             spdlog::error("shard {}: the forced takeover marks record {} as lost: volume={} offset={} length={}",
-                          promise_.shard, header.sequence, header.volume, header.offset, uint64_t{header.length});
+                          promise_.shard, header.sequence, to_number(header.branch), header.offset,
+                          uint64_t{header.length});
         }
     }
 

@@ -261,9 +261,9 @@ private:
         for (const auto& [id, volume] : catalog_.volumes) {
             if (volume.shard != address_.shard || volume.is_deleting) continue;
             const VersionFilter filter = *catalog_.version_tree->make_filter(volume.get_view());
-            const VolumeId family = filter.get_family();
+            const FamilyId family = filter.get_family();
             RunMerger merger(reader_, runs_);  // The families of clones are not in ascending order.
-            merger.set_key_range({make_block_key(family, volume.size_bytes), make_block_key(family + 1, 0)});
+            merger.set_key_range({make_block_key(family, volume.size_bytes), make_end_key(family)});
             while (!merger.is_finished()) {
                 const Result<EntryList> entries = co_await merger.read_next_entries();
                 // assess_segments reports the volumes of a lost map.
@@ -333,7 +333,8 @@ void reconcile_with_catalog(RestorePoint& point) {
     std::map<VolumeId, std::vector<VolumeId>> family_volumes;
     for (const Volume* volume : list_volume_entries(point.catalog)) {
         if (volume->is_deleting || volume->is_snapshot()) continue;
-        family_volumes[point.catalog.version_tree->make_filter(volume->get_view())->get_family()].push_back(volume->id);
+        family_volumes[to_number(point.catalog.version_tree->get_family(volume->get_view().branch))].push_back(
+            volume->id);
     }
     for (InspectedShard& shard : point.shards) {
         for (const auto& [id, size_bytes] : shard.extended_sizes) point.catalog.volumes.at(id).size_bytes = size_bytes;

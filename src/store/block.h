@@ -1,6 +1,7 @@
 // Keys and contents of the 4 KiB blocks that the store manages.
 #pragma once
 
+#include <concepts>
 #include <optional>
 
 #include "common/buffer.h"
@@ -15,13 +16,18 @@ using BlockKey = uint64_t;
 
 constexpr unsigned kBlockIndexBits = 38;
 constexpr uint64_t kMaxAddressableVolumeSize = uint64_t{kBlockSize} << kBlockIndexBits;
-constexpr VolumeId kMaxAddressableVolumeId = kFirstDerivedBranchId - 1;
-static_assert(kMaxBranchId + 1 < 1U << (64 - kBlockIndexBits));
+constexpr VolumeId kMaxAddressableVolumeId = to_number(kFirstDerivedBranchId) - 1;
+static_assert(to_number(kMaxBranchId) + 1 < 1U << (64 - kBlockIndexBits));
 
-constexpr BlockKey make_block_key(VolumeId volume, uint64_t offset) {
-    return (uint64_t{volume} << kBlockIndexBits) + offset / kBlockSize;
+template <typename T>
+concept KeyPrefix = std::same_as<T, BranchId> || std::same_as<T, FamilyId>;
+
+constexpr BlockKey make_block_key(KeyPrefix auto id, uint64_t offset) {
+    return (uint64_t{to_number(id)} << kBlockIndexBits) + offset / kBlockSize;
 }
-constexpr VolumeId get_block_volume(BlockKey key) { return key >> kBlockIndexBits; }
+constexpr BlockKey make_end_key(KeyPrefix auto id) { return make_block_key(id, kMaxAddressableVolumeSize); }
+constexpr BranchId get_block_branch(BlockKey key) { return static_cast<BranchId>(key >> kBlockIndexBits); }
+constexpr FamilyId get_block_family(BlockKey key) { return static_cast<FamilyId>(key >> kBlockIndexBits); }
 constexpr uint64_t get_block_offset(BlockKey key) { return key * kBlockSize % kMaxAddressableVolumeSize; }
 
 struct KeyRange {
@@ -30,7 +36,7 @@ struct KeyRange {
 
     uint64_t get_block_count() const { return end - begin; }
     // Returns the same blocks of `target`. The range must lie within `source`.
-    KeyRange move_to_volume(VolumeId source, VolumeId target) const {
+    KeyRange replace_prefix(KeyPrefix auto source, KeyPrefix auto target) const {
         const BlockKey distance = make_block_key(target, 0) - make_block_key(source, 0);
         return {begin + distance, end + distance};
     }
@@ -47,14 +53,14 @@ constexpr SectorMask kAllSectors = 0xff;
 
 // A sector-aligned range of bytes of a view.
 struct VolumeRange {
-    BranchId volume = 0;
+    BranchId branch = kNoBranch;
     uint64_t offset = 0;
     uint64_t length = 0;
     Generation generation = kHeadGeneration;
 
-    VolumeView get_view() const { return {volume, generation}; }
+    VolumeView get_view() const { return {branch, generation}; }
     KeyRange get_overlapped_keys() const {
-        return {make_block_key(volume, offset), make_block_key(volume, offset + length + kBlockSize - 1)};
+        return {make_block_key(branch, offset), make_block_key(branch, offset + length + kBlockSize - 1)};
     }
     // Returns the part of block `key`, which must be an overlapped block, that the range covers.
     SectorMask get_sectors(BlockKey key) const;

@@ -14,7 +14,7 @@
 namespace vdarray {
 
 // `key` is that of the block map.
-inline BlockPosition get_block_position(BlockKey key) { return {get_block_offset(key), get_block_volume(key)}; }
+inline BlockPosition get_block_position(BlockKey key) { return {get_block_offset(key), get_block_family(key)}; }
 
 constexpr size_t kMaxPlaintextBlockSize = kBlockSize + 1;
 constexpr size_t kMaxEncodedBlockSize = kMaxPlaintextBlockSize + kEncryptionOverhead;

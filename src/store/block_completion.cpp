@@ -27,7 +27,7 @@ BlockCompletion::CombinedBlock BlockCompletion::list_chunks(EntryStack stack) co
     const BlockKey key = stack.front().keys.begin;
     const BlockVersion version = stack.front().version;
     const std::optional<VersionFilter> ancestry = context_.version_tree->make_filter(
-        {get_version_branch(version, get_block_volume(key)), get_version_generation(version) + 1});
+        {get_version_branch(version, get_block_family(key)), get_version_generation(version) + 1});
     CombinedBlock combined;
     for (const MapEntry& entry : stack) {
         if (entry.version != version && !ancestry->is_visible(entry.version)) continue;

@@ -138,7 +138,7 @@ Task<Result<MapScan>> BlockMap::scan_entries(const RunList& runs, KeyRange range
         CO_RETURN_IF_ERROR(scan.status());
         range.end = scan->end;
         lists.push_back(std::move(scan->entries));
-        if (find_volume_usage(run->footer.volumes, get_block_volume(range.begin)).is_dropped) break;
+        if (find_volume_usage(run->footer.volumes, get_block_family(range.begin)).is_dropped) break;
     }
     for (EntryList& list : lists) list = clip_entries(list, range);
     co_return MapScan{overlay_entries(std::move(lists)), range.end};

@@ -47,12 +47,13 @@ std::vector<AllocationExtent> make_extents(const VolumeRange& range, const MapSc
 
 Status make_data_loss_error(const VolumeRange& range) {
     return make_error(StatusCode::kDataLoss,
-                      "volume={} offset={} length={} is unreadable on the drives and in the object store", range.volume,
-                      range.offset, range.length);
+                      "branch={} offset={} length={} is unreadable on the drives and in the object store",
+                      to_number(range.branch), range.offset, range.length);
 }
 
 Status make_removed_view_error(VolumeView view) {
-    return make_error(StatusCode::kNotFound, "branch={} has no view with generation={}", view.branch, view.generation);
+    return make_error(StatusCode::kNotFound, "branch={} has no view with generation={}", to_number(view.branch),
+                      view.generation);
 }
 
 }  // namespace
@@ -97,7 +98,8 @@ Task<Result<Buffer>> BlockReader::read_range(VolumeRange range, TrafficClass tra
 
 Task<Result<Buffer>> BlockReader::fetch_range_in_background(BlockFetch fetch, VolumeRange range) const {
     const BackgroundThread& thread =
-        bulk_read_threads_[(range.volume + range.offset / kBackgroundStripeSize) % bulk_read_threads_.size()];
+        bulk_read_threads_[(to_number(range.branch) + range.offset / kBackgroundStripeSize) %
+                           bulk_read_threads_.size()];
     return run_task_on(*thread.tasks,
                        [reader = ChunkReader{*thread.storage, chunk_reader_.shard, chunk_reader_.has_retry_limit},
                         cipher = thread.cipher, fetch = std::move(fetch),
@@ -131,7 +133,7 @@ Task<Result<BlockFetch::Images>> BlockReader::try_read_blocks(std::span<const Bl
     BlockFetch fetch;
     fetch.images.reserve(keys.size());
     for (size_t index = 0; index < keys.size(); ++index) {
-        const VolumeRange range{get_block_volume(keys[index]), get_block_offset(keys[index]), kBlockSize};
+        const VolumeRange range{get_block_branch(keys[index]), get_block_offset(keys[index]), kBlockSize};
         CO_RETURN_IF_ERROR(co_await plan_fetch(range, last_sequence, fetch, images[index].missing_sectors));
         if (fetch.images.size() % kBlocksPerStep == 0) co_await sleep_for(0ns);
     }
@@ -230,8 +232,8 @@ Task<Result<std::vector<AllocationExtent>>> BlockReader::get_changes(VolumeRange
 
 Task<Result<std::vector<AllocationExtent>>> BlockReader::compare_views(VolumeRange range,
                                                                        std::span<const VersionFilter> filters) {
-    const VolumeId family = filters.front().get_family();
-    const KeyRange keys = range.get_overlapped_keys().move_to_volume(range.volume, family);
+    const FamilyId family = filters.front().get_family();
+    const KeyRange keys = range.get_overlapped_keys().replace_prefix(range.branch, family);
     // A copying tool would skip a range that is reported as unchanged, or write zeros for an unallocated one.
     if (is_map_lost(chunk_reader_.shard, keys.begin) || filters.back().get_family() != family) {
         co_return std::vector{AllocationExtent{range.length, true}};
@@ -249,17 +251,17 @@ Task<Result<std::vector<AllocationExtent>>> BlockReader::compare_views(VolumeRan
 Task<Result<MapScan>> BlockReader::scan_entries(KeyRange range, std::span<const VersionFilter> filters) {
     const WriteBuffer::MemtableQueue memtables = buffer_.get_memtables();
     const std::shared_ptr<const RunList> runs = manifest_.get_runs();
-    const VolumeId family = filters.front().get_family();
+    const FamilyId family = filters.front().get_family();
     std::vector<EntryList> lists;
     for (auto memtable = memtables.rbegin(); memtable != memtables.rend(); ++memtable) {
-        BranchId scanned_branch = 0;
+        BranchId scanned_branch = kNoBranch;
         for (const VersionFilter& filter : filters) {
             const BranchId branch = filter.find_visible_branch((*memtable)->get_generation());
-            if (branch == 0 || std::exchange(scanned_branch, branch) == branch) continue;
-            KeyRange keys = range.move_to_volume(family, branch);
+            if (branch == kNoBranch || std::exchange(scanned_branch, branch) == branch) continue;
+            KeyRange keys = range.replace_prefix(family, branch);
             lists.push_back((*memtable)->collect_entries(keys, kMaxMemtableEntriesPerAllocationQuery));
-            for (MapEntry& entry : lists.back()) entry.keys = entry.keys.move_to_volume(branch, family);
-            range = keys.move_to_volume(branch, family);
+            for (MapEntry& entry : lists.back()) entry.keys = entry.keys.replace_prefix(branch, family);
+            range = keys.replace_prefix(branch, family);
             co_await sleep_for(0ns);
         }
     }

@@ -82,7 +82,8 @@ uint32_t compute_identity_checksum(const ShardAddress& shard, const ChunkIdentit
 }
 
 bool is_map_lost(const ShardAddress& shard, BlockKey key) {
-    return get_block_volume(key) < shard.lineage.lost_map_volume_limit && is_rule_enabled(Rule::kLostMapGivesErrors);
+    return to_number(get_block_family(key)) < shard.lineage.lost_map_volume_limit &&
+           is_rule_enabled(Rule::kLostMapGivesErrors);
 }
 
 Task<Result<std::vector<Chunk>>> ChunkReader::read_chunks(std::vector<ChunkIdentity> identities) const {

@@ -6,10 +6,10 @@ namespace vdarray {
 
 void FamilyUsageCounter::add_entries(std::span<const MapEntry> entries) {
     while (!entries.empty()) {
-        const VolumeId family = get_block_volume(entries.front().keys.begin);
+        const FamilyId family = get_block_family(entries.front().keys.begin);
         if (family != family_) start_family(family);
         const auto is_in_family = [family](const MapEntry& entry) {
-            return get_block_volume(entry.keys.begin) == family;
+            return get_block_family(entry.keys.begin) == family;
         };
         const size_t count = std::ranges::partition_point(entries.subspan(1), is_in_family) - entries.begin();
         if (usage_ != nullptr) visit_stacks(entries.first(count), [this](EntryStack stack) { add_stack(stack); });
@@ -22,7 +22,7 @@ FamilyUsageMap FamilyUsageCounter::take_usages() {
     return std::move(usages_);
 }
 
-void FamilyUsageCounter::start_family(VolumeId family) {
+void FamilyUsageCounter::start_family(FamilyId family) {
     finish_family();
     family_ = family;
     const uint64_t fingerprint = tree_.get_fingerprint(family);

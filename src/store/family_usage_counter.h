@@ -25,7 +25,7 @@ private:
         uint32_t next_older_index = 0;  // Of the next view whose volume has a lower id, or of the end.
     };
 
-    void start_family(VolumeId family);
+    void start_family(FamilyId family);
     VolumeId get_volume(uint32_t index) const { return tree_.get_views()[views_.begin + index].volume; }
     // Returns the index in `counts_` of a view of the oldest volume in `views`.
     uint32_t find_oldest_view(ViewRange views) const;
@@ -35,7 +35,7 @@ private:
     const VersionTree& tree_;
     StackResolver resolver_;
     FamilyUsageMap usages_;
-    std::optional<VolumeId> family_;
+    std::optional<FamilyId> family_;
     FamilyUsage* usage_ = nullptr;  // Of `family_`, unless it is plain.
     ViewRange views_;
     std::vector<ViewCounts> counts_;                     // For each of `views_`, and for its end.

@@ -18,24 +18,24 @@ EntryList collect_family_entries(const Memtable& memtable, const VersionTree& tr
     lists.push_back(memtable.collect_entries(keys, std::numeric_limits<size_t>::max()));
     for (MapEntry& entry : lists.front()) {
         // Every view sees version 0.
-        if (entry.is_tombstone() && memtable.get_dropped_families().contains(get_block_volume(entry.keys.begin)))
+        if (entry.is_tombstone() && memtable.get_dropped_families().contains(get_block_family(entry.keys.begin)))
             entry.version = 0;
     }
     while (!lists.front().empty() && get_version_branch_number(lists.front().back().version) != 0) {
-        const BranchId branch = get_block_volume(lists.front().back().keys.begin);
+        const BranchId branch = get_block_branch(lists.front().back().keys.begin);
         EntryList entries = clip_entries(lists.front(), {make_block_key(branch, 0), kAllKeys.end});
         lists.front().resize(lists.front().size() - entries.size());
         const std::optional<VersionFilter> filter = tree.make_filter({branch});
         if (!filter) continue;
-        for (MapEntry& entry : entries) entry.keys = entry.keys.move_to_volume(branch, filter->get_family());
+        for (MapEntry& entry : entries) entry.keys = entry.keys.replace_prefix(branch, filter->get_family());
         lists.push_back(std::move(entries));
     }
     return overlay_entries(std::move(lists));
 }
 
 BlockKey get_memtable_key(const MapEntry& entry) {
-    const VolumeId family = get_block_volume(entry.keys.begin);
-    return entry.keys.move_to_volume(family, get_version_branch(entry.version, family)).begin;
+    const FamilyId family = get_block_family(entry.keys.begin);
+    return entry.keys.replace_prefix(family, get_version_branch(entry.version, family)).begin;
 }
 
 using EarlierBlockIndex = absl::flat_hash_map<BlockKey, const BlockImage*>;
@@ -51,7 +51,7 @@ BlockImage assemble_block(const FlushInput& input, const EarlierBlockIndex& earl
     const BlockKey key = get_memtable_key(map_entry);
     BlockImage image;
     FetchedRecords fetched;
-    input.memtable->fill_block(key, get_block_volume(map_entry.keys.begin), image, fetched, cipher);
+    input.memtable->fill_block(key, get_block_family(map_entry.keys.begin), image, fetched, cipher);
     ASSERT_INVARIANT(fetched.missing_sequences.empty(), "a record of block key={} is not in memory", key);
     if (const auto entry = earlier_blocks.find(key); entry != earlier_blocks.end()) {
         const auto& [data, missing_sectors, lost_sectors] = *entry->second;

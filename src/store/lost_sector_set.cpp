@@ -18,8 +18,8 @@ void LostSectorSet::update_sectors(const VolumeRange& range, bool is_lost) {
 std::vector<BranchId> LostSectorSet::list_branches() const {
     std::vector<BranchId> branches;
     for (auto block = blocks_.begin(); block != blocks_.end();
-         block = blocks_.lower_bound(make_block_key(branches.back() + 1, 0))) {
-        branches.push_back(get_block_volume(block->first));
+         block = blocks_.lower_bound(make_end_key(branches.back()))) {
+        branches.push_back(get_block_branch(block->first));
     }
     return branches;
 }

@@ -66,15 +66,15 @@ EntryList overlay_entries(std::vector<EntryList> lists);
 // Adds `entry` to `volumes`. Entries must be added in ascending order.
 inline void count_volume_entry(const MapEntry& entry, std::vector<VolumeUsage>& volumes) {
     for (BlockKey key = entry.keys.begin; key < entry.keys.end;) {
-        const VolumeId volume = get_block_volume(key);
-        if (volumes.empty() || volumes.back().volume != volume) volumes.push_back({volume});
+        const FamilyId family = get_block_family(key);
+        if (volumes.empty() || volumes.back().get_family() != family) volumes.push_back({to_number(family)});
         VolumeUsage& usage = volumes.back();
         if (!entry.is_tombstone()) {
             ++usage.block_count;
             usage.stored_bytes += entry.location.length;
             return;
         }
-        const BlockKey end = std::min(entry.keys.end - 1, make_block_key(volume + 1, 0) - 1) + 1;
+        const BlockKey end = std::min(entry.keys.end - 1, make_end_key(family) - 1) + 1;
         usage.tombstone_block_count += end - std::exchange(key, end);
     }
 }

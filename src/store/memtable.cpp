@@ -13,10 +13,10 @@ namespace {
 constexpr size_t kMaxRehashedBlockCount = 256;
 
 size_t get_block_index(const RecordHeader& header, BlockKey key) {
-    return key - make_block_key(header.volume, header.offset);
+    return key - make_block_key(header.branch, header.offset);
 }
 
-void fill_from_record(BlockKey key, VolumeId family, const Record& record, SectorMask sectors, BlockCipher& cipher,
+void fill_from_record(BlockKey key, FamilyId family, const Record& record, SectorMask sectors, BlockCipher& cipher,
                       BlockImage& image) {
     if (record.header.operation == Operation::kLostWrite) return image.mark_sectors_lost(sectors);
     if (record.payload.empty()) return image.fill_zeros(sectors);
@@ -37,8 +37,8 @@ void fill_from_record(BlockKey key, VolumeId family, const Record& record, Secto
 }  // namespace
 
 VolumeRange get_record_range(const RecordHeader& header) {
-    if (header.operation == Operation::kDropVolume) return {header.volume, 0, kMaxAddressableVolumeSize};
-    return {header.volume, header.offset, header.length};
+    if (header.operation == Operation::kDropVolume) return {header.branch, 0, kMaxAddressableVolumeSize};
+    return {header.branch, header.offset, header.length};
 }
 
 Memtable::Memtable(Limits limits, Instant creation_time, Instant log_time)
@@ -65,13 +65,13 @@ uint64_t Memtable::index_record(const RecordHeader& header) {
     size_ += size;
 
     if (header.is_marker()) {
-        marker_generation_ = header.volume;
+        marker_generation_ = header.get_marker_generation();
         // Snapshots during an outage of the bucket leave many small memtables.
         if (blocks_.size() <= kMaxRehashedBlockCount) blocks_.rehash(0);
         return size;
     }
-    highest_branch_ = std::max(highest_branch_, header.volume);
-    if (header.operation == Operation::kDropVolume) dropped_families_.insert(header.volume);
+    highest_branch_ = std::max(highest_branch_, header.branch);
+    if (header.operation == Operation::kDropVolume) dropped_families_.insert(get_first_branch_family(header.branch));
     const VolumeRange range = get_record_range(header);
     if (range.length == 0) return size;
     if (header.is_write()) {
@@ -178,7 +178,7 @@ const Record* Memtable::find_record(RecordNumber number, FetchedRecords& fetched
     return nullptr;
 }
 
-void Memtable::fill_block(BlockKey key, VolumeId family, BlockImage& image, FetchedRecords& fetched,
+void Memtable::fill_block(BlockKey key, FamilyId family, BlockImage& image, FetchedRecords& fetched,
                           BlockCipher& cipher) const {
     const RecordNumber discard = find_discard(key);
     if (const auto block = blocks_.find(key); block != blocks_.end()) {
@@ -226,7 +226,7 @@ void Memtable::prefetch_records() const {
 }
 
 EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {
-    const auto get_version = [this](BlockKey key) { return make_block_version(get_block_volume(key), generation_); };
+    const auto get_version = [this](BlockKey key) { return make_block_version(get_block_branch(key), generation_); };
     EntryList tombstones;
     auto discard = discards_.upper_bound(range.begin);
     if (discard != discards_.begin()) --discard;

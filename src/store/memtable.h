@@ -55,7 +55,7 @@ public:
     Generation get_generation() const { return generation_; }
     Generation get_next_generation() const { return std::max(generation_, marker_generation_); }
     BranchId get_highest_branch() const { return highest_branch_; }
-    const std::set<VolumeId>& get_dropped_families() const { return dropped_families_; }
+    const std::set<FamilyId>& get_dropped_families() const { return dropped_families_; }
 
     bool has_records() const { return !record_chunks_.empty(); }
     RecordChunks evict_records() { return std::exchange(record_chunks_, {}); }
@@ -64,7 +64,7 @@ public:
 
     // Fills the missing sectors of `image` that these records wrote or zeroed. If that needs an evicted record that
     // `fetched` lacks, adds it to fetched.missing_sequences, and `image` must be discarded.
-    void fill_block(BlockKey key, VolumeId family, BlockImage& image, FetchedRecords& fetched,
+    void fill_block(BlockKey key, FamilyId family, BlockImage& image, FetchedRecords& fetched,
                     BlockCipher& cipher) const;
     // Returns the block if a single write record supplies all of it. Unlike fill_block, changes no reference count.
     std::optional<BlockView> find_whole_block(BlockKey key) const;
@@ -136,8 +136,8 @@ private:
     bool has_zero_ranges_ = false;
     Generation generation_ = 0;
     Generation marker_generation_ = 0;
-    BranchId highest_branch_ = 0;
-    std::set<VolumeId> dropped_families_;
+    BranchId highest_branch_ = kNoBranch;
+    std::set<FamilyId> dropped_families_;
 };
 
 }  // namespace vdarray

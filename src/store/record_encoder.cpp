@@ -9,10 +9,10 @@ namespace vdarray {
 namespace {
 
 // The plaintext stays unchanged, because its router may send it again.
-void encrypt_payload(Record& record, VolumeId family, BlockCipher& cipher, PayloadArena& arena,
+void encrypt_payload(Record& record, FamilyId family, BlockCipher& cipher, PayloadArena& arena,
                      bool defers_compression) {
     RecordHeader& header = record.header;
-    const VolumeRange range{header.volume, header.offset, header.length};
+    const VolumeRange range{header.branch, header.offset, header.length};
     const size_t part_count = header.get_part_count();
     // A write that has waited has left the cache, and the cipher overlaps few misses.
     prefetch_bytes(ByteSpan(record.payload).first(std::min<size_t>(record.payload.size(), kBlockSize)));
@@ -21,7 +21,7 @@ void encrypt_payload(Record& record, VolumeId family, BlockCipher& cipher, Paylo
     for (size_t index = 0; index < part_count; ++index) {
         const PayloadPart part = get_payload_part(record, index);
         const ByteSpan plaintext = ByteSpan(record.payload).subspan(part.offset, part.size);
-        const BlockKey key = make_block_key(range.volume, range.offset) + index;
+        const BlockKey key = make_block_key(range.branch, range.offset) + index;
         cipher.encrypt_block(plaintext, {get_block_offset(key), family, range.get_sectors(key)}, destination);
         if (defers_compression && part.size == kBlockSize && is_likely_compressible(plaintext)) {
             mark_compression_deferred(destination);
@@ -35,7 +35,7 @@ void encrypt_payload(Record& record, VolumeId family, BlockCipher& cipher, Paylo
 
 }  // namespace
 
-void encode_payload(Record& record, VolumeId family, BlockCipher& cipher, PayloadArena& arena,
+void encode_payload(Record& record, FamilyId family, BlockCipher& cipher, PayloadArena& arena,
                     bool defers_compression) {
     if (record.payload.empty()) return;
     const bool must_encrypt = record.header.is_encrypted;

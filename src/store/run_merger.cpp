@@ -45,8 +45,8 @@ RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(r
         }
         cursor.dropped_families = dropped_families_;
         for (const VolumeUsage& usage : run->footer.volumes) {
-            if (!dropped_families_.contains(usage.volume)) cursor.remaining_volumes.push_back(usage.volume);
-            if (usage.is_dropped) dropped_families_.insert(usage.volume);
+            if (!dropped_families_.contains(usage.get_family())) cursor.remaining_volumes.push_back(usage.get_family());
+            if (usage.is_dropped) dropped_families_.insert(usage.get_family());
         }
     }
     if (!cursors_.empty()) cursors_.back().max_read_count = kMaxOldestRunReadCount;
@@ -80,7 +80,7 @@ bool RunMerger::Cursor::is_partition_dropped(size_t index) const {
     if (remaining_volumes.size() == run->footer.volumes.size()) return false;
     const std::vector<IndexEntry>& partitions = run->footer.partitions;
     const BlockKey end = index + 1 < partitions.size() ? partitions[index + 1].first_key : kAllKeys.end;
-    const auto volume = std::ranges::lower_bound(remaining_volumes, get_block_volume(partitions[index].first_key));
+    const auto volume = std::ranges::lower_bound(remaining_volumes, get_block_family(partitions[index].first_key));
     return volume == remaining_volumes.end() || make_block_key(*volume, 0) >= end;
 }
 
@@ -129,8 +129,8 @@ Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
     if (cursor.dropped_families.empty()) co_return Status();
     std::erase_if(cursor.entries, [&](const MapEntry& entry) {
         // A tombstone of format version 1 can span several families.
-        const VolumeId family = get_block_volume(entry.keys.begin);
-        return cursor.dropped_families.contains(family) && get_block_volume(entry.keys.end - 1) == family;
+        const FamilyId family = get_block_family(entry.keys.begin);
+        return cursor.dropped_families.contains(family) && get_block_family(entry.keys.end - 1) == family;
     });
     co_return Status();
 }

@@ -29,7 +29,7 @@ public:
         return incomplete_blocks_.at({entry.keys.begin, entry.version});
     }
     // See VolumeUsage::is_dropped.
-    const std::set<VolumeId>& get_dropped_families() const { return dropped_families_; }
+    const std::set<FamilyId>& get_dropped_families() const { return dropped_families_; }
     // Returns the run that made read_next_entries() fail, or null if no single run did.
     const Run* get_unreadable_run() const { return unreadable_run_; }
 
@@ -47,8 +47,8 @@ private:
 
         const Run* run = nullptr;
         std::vector<uint32_t> segment_indexes;    // Maps the run's segment table to `segments_`.
-        std::vector<VolumeId> remaining_volumes;  // Ascending: those of the run that no newer run drops.
-        std::set<VolumeId> dropped_families;      // By newer runs.
+        std::vector<FamilyId> remaining_volumes;  // Ascending: those of the run that no newer run drops.
+        std::set<FamilyId> dropped_families;      // By newer runs.
         size_t next_partition_index = 0;
         EntryList entries;  // Of the current partition.
         size_t max_read_count = 2;
@@ -65,7 +65,7 @@ private:
     std::deque<Cursor> cursors_;
     BlockKey position_ = kAllKeys.begin;
     BlockKey end_ = kAllKeys.end;
-    std::set<VolumeId> dropped_families_;
+    std::set<FamilyId> dropped_families_;
     std::map<std::pair<BlockKey, BlockVersion>, IncompleteBlock> incomplete_blocks_;
     const Run* unreadable_run_ = nullptr;
     std::optional<TaskScope> read_tasks_;

@@ -20,7 +20,7 @@ public:
         Placement placement = Placement::kProportional;
         uint64_t min_pipeline_bytes = 0;
         RunPointer partial_run;               // To continue, if not null. Its table starts with `inherited_segments`.
-        std::set<VolumeId> dropped_families;  // See VolumeUsage::is_dropped.
+        std::set<FamilyId> dropped_families;  // See VolumeUsage::is_dropped.
     };
 
     RunWriter(const JobContext& context, const SegmentCounters& counters, Options options);
@@ -70,7 +70,7 @@ private:
     const bool is_base_;
     const size_t max_resident_bytes_;
     const size_t inherited_segment_count_;
-    const std::set<VolumeId> dropped_families_;
+    const std::set<FamilyId> dropped_families_;
     RunFooter footer_;
     EntryList rows_;          // Not yet in a page.
     size_t stack_index_ = 0;  // Of the first of `rows_` that finish_stack has not seen.

@@ -10,9 +10,9 @@ void StackResolver::resolve_stack(EntryStack stack) {
     assignments_.clear();
     unknown_entry_indexes_.clear();
     const KeyRange keys = stack.front().keys;
-    const VolumeId family = get_block_volume(keys.begin);
+    const FamilyId family = get_block_family(keys.begin);
     // Format version 1 joined the tombstones of consecutive volumes.
-    const bool spans_families = get_block_volume(keys.end - 1) != family;
+    const bool spans_families = get_block_family(keys.end - 1) != family;
     for (uint32_t index = stack.size(); index-- > 0;) {
         const auto scope = spans_families ? std::nullopt : tree_.find_scope(family, stack[index].version);
         if (!scope) {

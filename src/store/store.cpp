@@ -37,7 +37,8 @@ public:
                          record.header.sequence, applied_sequence_);
         ++applied_sequence_;
         replay_.record_overwrite(record.header);
-        if (record.header.operation == Operation::kDropVolume) volume_usage_.record_drop(record.header.volume);
+        if (record.header.operation == Operation::kDropVolume)
+            volume_usage_.record_drop(get_first_branch_family(record.header.branch));
         buffer_.add_record(std::move(record));
         if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
     }
@@ -122,7 +123,7 @@ private:
             if (const OwnedView* head = tree.find_view({branch})) {
                 volumes.insert(head->volume);
             } else if (branch < kFirstDerivedBranchId && !tree.is_view_removed({branch})) {
-                volumes.insert(branch);
+                volumes.insert(to_number(branch));
             }
         }
         redundancy.unreadable_volumes = {volumes.begin(), volumes.end()};

@@ -4,7 +4,7 @@
 
 namespace vdarray {
 
-inline bool VersionPruner::is_family_plain(VolumeId family) {
+inline bool VersionPruner::is_family_plain(FamilyId family) {
     if (last_family_ != family) {
         last_family_ = family;
         is_last_family_plain_ = tree_.get_fingerprint(family) == VersionTree::kPlainFingerprint;
@@ -15,7 +15,7 @@ inline bool VersionPruner::is_family_plain(VolumeId family) {
 void VersionPruner::prune_entries(EntryList& entries) {
     auto output = entries.begin();
     for (auto next = entries.begin(); next != entries.end();) {
-        if (next->version == 0 && !next->is_tombstone() && is_family_plain(get_block_volume(next->keys.begin))) {
+        if (next->version == 0 && !next->is_tombstone() && is_family_plain(get_block_family(next->keys.begin))) {
             if (output != next) *output = *next;
             ++output;
             ++next;
@@ -27,7 +27,7 @@ void VersionPruner::prune_entries(EntryList& entries) {
                 *output++ = *next;
             } else if (!next->is_tombstone()) {
                 pruned_bytes_ += next->location.length;
-                ++pruned_block_counts_[get_block_volume(next->keys.begin)];
+                ++pruned_block_counts_[get_block_family(next->keys.begin)];
             }
             ++next;
         }

@@ -19,7 +19,7 @@ public:
     const FamilyBlockCounts& get_pruned_block_counts() const { return pruned_block_counts_; }
 
 private:
-    bool is_family_plain(VolumeId family);
+    bool is_family_plain(FamilyId family);
     void mark_used_nodes(EntryStack stack);
     // Sets `is_needed_`, and may lower versions.
     void mark_needed_entries(std::span<MapEntry> stack);
@@ -30,7 +30,7 @@ private:
     StackResolver resolver_;
     uint64_t pruned_bytes_ = 0;
     FamilyBlockCounts pruned_block_counts_;
-    std::optional<VolumeId> last_family_;
+    std::optional<FamilyId> last_family_;
     bool is_last_family_plain_ = false;
     std::vector<uint8_t> is_needed_;  // By entry.
     std::vector<uint8_t> is_used_;    // By node: a view sees the entry, or reads it through incomplete ones.

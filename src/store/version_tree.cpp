@@ -12,7 +12,7 @@ Generation get_generation_limit(VolumeView view) { return view.is_head() ? Versi
 
 // A view of a branch, or a branch that derives from it.
 struct CutSource {
-    std::pair<Generation, BranchId> get_order() const { return {limit, child == nullptr ? 0 : child->id}; }
+    std::pair<Generation, BranchId> get_order() const { return {limit, child == nullptr ? kNoBranch : child->id}; }
 
     Generation limit = 0;
     const OwnedView* view = nullptr;
@@ -34,18 +34,19 @@ VersionTree::VersionTree(const BranchTable& table, VolumeId next_volume_id, std:
 }
 
 void VersionTree::add_branches(const BranchTable& table, std::span<const OwnedView> views) {
-    std::vector<VolumeId> families;
+    std::vector<FamilyId> families;
     const auto add_family = [&](BranchId id) {
-        if (id < kFirstDerivedBranchId && branches_by_id_.try_emplace(id).second) families.push_back(id);
+        if (id < kFirstDerivedBranchId && branches_by_id_.try_emplace(id).second)
+            families.push_back(get_first_branch_family(id));
     };
     for (const OwnedView& owned : views) add_family(owned.view.branch);
     for (const auto& [id, origin] : table.origins) add_family(origin.branch);
     std::ranges::sort(families);
 
     branches_.reserve(families.size() + table.origins.size());
-    for (const VolumeId family : families) {
-        Branch& branch = branches_.emplace_back(Branch{.id = family, .family = family});
-        branch.jump_target = branches_by_id_[family] = &branch;
+    for (const FamilyId family : families) {
+        Branch& branch = branches_.emplace_back(Branch{.id = get_first_branch(family), .family = family});
+        branch.jump_target = branches_by_id_[branch.id] = &branch;
     }
     for (const auto& [id, origin] : table.origins) {
         const Branch& parent = get_branch(origin.branch);
@@ -120,7 +121,8 @@ const VersionTree::Branch* VersionTree::find_branch(BranchId id) const {
 
 VersionTree::Branch& VersionTree::get_branch(BranchId id) {
     const auto entry = branches_by_id_.find(id);
-    ASSERT_INVARIANT(entry != branches_by_id_.end(), "the catalog refers to branch={}, which has no origin", id);
+    ASSERT_INVARIANT(entry != branches_by_id_.end(), "the catalog refers to branch={}, which has no origin",
+                     to_number(id));
     return *entry->second;
 }
 
@@ -129,9 +131,9 @@ bool VersionTree::is_branch_skipped(BranchId id) const {
     return next_range != skipped_branches_.begin() && id < std::prev(next_range)->second;
 }
 
-VolumeId VersionTree::get_family(BranchId branch) const {
+FamilyId VersionTree::get_family(BranchId branch) const {
     const Branch* derived_branch = branch < kFirstDerivedBranchId ? nullptr : find_branch(branch);
-    return derived_branch == nullptr ? branch : derived_branch->family;
+    return derived_branch == nullptr ? get_first_branch_family(branch) : derived_branch->family;
 }
 
 const OwnedView* VersionTree::find_view(VolumeView view) const {
@@ -146,18 +148,19 @@ const OwnedView* VersionTree::find_view(VolumeView view) const {
 
 bool VersionTree::is_view_removed(VolumeView view) const {
     if (view.is_head() && heads_.contains(view.branch)) return false;
-    const bool is_branch_known = view.branch < next_volume_id_ || view.branch >= kFirstDerivedBranchId;
+    const bool is_branch_known = to_number(view.branch) < next_volume_id_ || view.branch >= kFirstDerivedBranchId;
     return is_branch_known && can_resolve_view(view) && find_view(view) == nullptr;
 }
 
 std::optional<VersionFilter> VersionTree::make_filter(VolumeView view) const {
-    if (view.branch < kFirstDerivedBranchId) return VersionFilter(view.branch, get_generation_limit(view));
+    if (view.branch < kFirstDerivedBranchId)
+        return VersionFilter(get_first_branch_family(view.branch), get_generation_limit(view));
     const Branch* branch = find_branch(view.branch);
     if (branch == nullptr) return std::nullopt;
     return VersionFilter(branch->family, get_generation_limit(view), {shared_from_this(), branch});
 }
 
-std::optional<VersionTree::VersionScope> VersionTree::find_scope(VolumeId family, BlockVersion version) const {
+std::optional<VersionTree::VersionScope> VersionTree::find_scope(FamilyId family, BlockVersion version) const {
     const BranchId id = get_version_branch(version, family);
     const Generation generation = get_version_generation(version);
     if (id >= next_branch_id_ || generation >= next_generation_) return std::nullopt;
@@ -172,13 +175,13 @@ std::optional<VersionTree::VersionScope> VersionTree::find_scope(VolumeId family
     return VersionScope{{cut->first_view, branch->views.end}, make_block_version(id, lowest_generation)};
 }
 
-ViewRange VersionTree::get_family_views(VolumeId family) const {
-    const Branch* branch = find_branch(family);
+ViewRange VersionTree::get_family_views(FamilyId family) const {
+    const Branch* branch = find_branch(get_first_branch(family));
     return branch == nullptr ? ViewRange() : branch->views;
 }
 
-uint64_t VersionTree::get_fingerprint(VolumeId family) const {
-    const Branch* branch = find_branch(family);
+uint64_t VersionTree::get_fingerprint(FamilyId family) const {
+    const Branch* branch = find_branch(get_first_branch(family));
     return branch == nullptr ? kPlainFingerprint : branch->fingerprint;
 }
 

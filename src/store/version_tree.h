@@ -41,8 +41,8 @@ public:
         uint32_t first_view = 0;
     };
     struct Branch {
-        BranchId id = 0;
-        VolumeId family = 0;
+        BranchId id = kNoBranch;
+        FamilyId family{};
         Generation origin_generation = 0;  // No record of the branch has a lower one.
         uint32_t depth = 0;
         const Branch* parent = nullptr;
@@ -70,15 +70,15 @@ public:
     bool is_view_removed(VolumeView view) const;
     // Returns nullopt if the tree lacks the derived branch of `view`.
     std::optional<VersionFilter> make_filter(VolumeView view) const;
-    // Returns `branch` itself if the tree lacks it.
-    VolumeId get_family(BranchId branch) const;
+    // A branch that the tree lacks counts as a first branch.
+    FamilyId get_family(BranchId branch) const;
     // Returns nullopt if the version is unknown.
-    std::optional<VersionScope> find_scope(VolumeId family, BlockVersion version) const;
+    std::optional<VersionScope> find_scope(FamilyId family, BlockVersion version) const;
 
     std::span<const OwnedView> get_views() const { return views_; }
-    ViewRange get_family_views(VolumeId family) const;
+    ViewRange get_family_views(FamilyId family) const;
     // Changes with the views of `family`.
-    uint64_t get_fingerprint(VolumeId family) const;
+    uint64_t get_fingerprint(FamilyId family) const;
 
 private:
     void add_branches(const BranchTable& table, std::span<const OwnedView> views);
@@ -101,15 +101,15 @@ private:
 // The versions that one view sees.
 class VersionFilter {
 public:
-    explicit VersionFilter(VolumeId family, Generation limit = VersionTree::kNoLimit,
+    explicit VersionFilter(FamilyId family, Generation limit = VersionTree::kNoLimit,
                            std::shared_ptr<const VersionTree::Branch> derived_branch = nullptr)
         : family_(family), limit_(limit), derived_branch_(std::move(derived_branch)) {}
 
-    VolumeId get_family() const { return family_; }
-    // Returns the one branch whose records of `generation` are visible, or 0.
+    FamilyId get_family() const { return family_; }
+    // Returns the one branch whose records of `generation` are visible, or kNoBranch.
     BranchId find_visible_branch(Generation generation) const {
-        if (generation >= limit_) return 0;
-        if (!derived_branch_) return family_;
+        if (generation >= limit_) return kNoBranch;
+        if (!derived_branch_) return get_first_branch(family_);
         const VersionTree::Branch* branch = derived_branch_.get();
         while (generation < branch->origin_generation) {
             branch = generation < branch->jump_target->origin_generation ? branch->jump_target : branch->parent;
@@ -121,7 +121,7 @@ public:
     }
 
 private:
-    VolumeId family_;
+    FamilyId family_;
     Generation limit_;
     std::shared_ptr<const VersionTree::Branch> derived_branch_;  // Null for a view of the first branch.
 };

@@ -21,7 +21,7 @@ public:
         if (std::ranges::none_of(stack, is_damaged)) return;
         resolver_.resolve_stack(stack);
         for (const uint32_t index : resolver_.get_unknown_entry_indexes()) {
-            if (is_damaged(stack[index])) result_.volumes.insert(get_block_volume(stack[index].keys.begin));
+            if (is_damaged(stack[index])) result_.volumes.insert(to_number(get_block_family(stack[index].keys.begin)));
         }
         std::vector<bool> is_node_damaged;
         for (const StackResolver::Node& node : resolver_.get_nodes()) {

@@ -9,6 +9,8 @@ namespace vdarray {
 
 // The blocks that one volume sees, or in a run, all the versions of one family.
 struct VolumeUsage {
+    FamilyId get_family() const { return FamilyId{volume}; }  // Only in a run.
+
     VolumeId volume = 0;
     uint64_t block_count = 0;
     uint64_t stored_bytes = 0;           // Of those blocks, after compression and without parity.
@@ -20,7 +22,7 @@ struct VolumeUsage {
     VDARRAY_FIELDS(volume, block_count, stored_bytes, tombstone_block_count, kSinceVersion4, is_dropped, used_bytes)
 };
 
-using FamilyBlockCounts = std::map<VolumeId, uint64_t>;
+using FamilyBlockCounts = std::map<FamilyId, uint64_t>;
 
 // How the views of a family that is not plain share its blocks.
 struct FamilyUsage {
@@ -32,12 +34,15 @@ struct FamilyUsage {
     VDARRAY_FIELDS(fingerprint, snapshot_bytes, volumes, exclusive_bytes)
 };
 
-using FamilyUsageMap = std::map<VolumeId, FamilyUsage>;
+using FamilyUsageMap = std::map<FamilyId, FamilyUsage>;
 
 // `volumes` is ascending. Returns zero counts if it lacks `volume`.
 inline VolumeUsage find_volume_usage(std::span<const VolumeUsage> volumes, VolumeId volume) {
     const auto usage = std::ranges::lower_bound(volumes, volume, {}, &VolumeUsage::volume);
     return usage != volumes.end() && usage->volume == volume ? *usage : VolumeUsage{volume};
+}
+inline VolumeUsage find_volume_usage(std::span<const VolumeUsage> run_volumes, FamilyId family) {
+    return find_volume_usage(run_volumes, to_number(family));
 }
 
 }  // namespace vdarray

@@ -15,7 +15,7 @@ constexpr int kIntervalToScanDurationRatio = 20;
 
 void add_changes(const Run& run, auto& volumes) {
     for (const VolumeUsage& usage : run.footer.volumes) {
-        volumes[usage.volume].changed_block_count += usage.block_count + usage.tombstone_block_count;
+        volumes[usage.get_family()].changed_block_count += usage.block_count + usage.tombstone_block_count;
     }
 }
 
@@ -23,7 +23,7 @@ struct BlockCounts {
     std::shared_ptr<const VersionTree> tree;
     std::vector<VolumeUsage> totals;
     FamilyUsageMap families;
-    std::map<VolumeId, uint64_t> pruned_bytes;  // By the first family of each range.
+    std::map<FamilyId, uint64_t> pruned_bytes;  // By the first family of each range.
 };
 
 Task<Result<BlockCounts>> count_blocks(const JobContext& context, const RunList& runs,
@@ -43,7 +43,7 @@ Task<Result<BlockCounts>> count_blocks(const JobContext& context, const RunList&
                 if (!entry.is_tombstone()) count_volume_entry(entry, counts.totals);
             }
         }
-        counts.pruned_bytes[get_block_volume(keys.begin)] = pruner.get_pruned_bytes() - initial_pruned_bytes;
+        counts.pruned_bytes[get_block_family(keys.begin)] = pruner.get_pruned_bytes() - initial_pruned_bytes;
     }
     counts.families = usage_counter.take_usages();
     co_return counts;
@@ -102,7 +102,7 @@ uint64_t VolumeUsageTracker::get_dropped_bytes() const {
     return total > 0 && is_base_run_adopted() ? total : 0;
 }
 
-void VolumeUsageTracker::record_drop(VolumeId family) {
+void VolumeUsageTracker::record_drop(FamilyId family) {
     if (const auto count = volumes_.find(family); count != volumes_.end())
         dropped_bytes_.emplace(family, count->second.usage.stored_bytes);
 }
@@ -139,9 +139,9 @@ void VolumeUsageTracker::adopt_base_run() {
     }
     if (runs.empty()) return;
     base_run_address_ = runs.back()->reference.address;
-    std::map<VolumeId, VolumeCount> counts;
+    std::map<FamilyId, VolumeCount> counts;
     for (const VolumeUsage& usage : runs.back()->footer.volumes) {
-        counts[usage.volume].usage = {usage.volume, usage.block_count, usage.stored_bytes};
+        counts[usage.get_family()].usage = {usage.volume, usage.block_count, usage.stored_bytes};
     }
     for (const auto& [family, usage] : runs.back()->footer.families) counts[family].family = usage;
     for (const RunPointer& run : runs) {
@@ -172,7 +172,7 @@ Task<> VolumeUsageTracker::scan_periodically() {
 }
 
 Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_view_scan_due) {
-    std::map<VolumeId, uint64_t> changed_block_counts;
+    std::map<FamilyId, uint64_t> changed_block_counts;
     std::vector<KeyRange> ranges;
     for (auto& [volume, count] : volumes_) {
         const uint64_t fingerprint = jobs_.get_version_tree()->get_fingerprint(volume);
@@ -180,7 +180,7 @@ Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_view_scan_due) {
         count.needs_scan = false;
         count.have_views_changed |= count.family.fingerprint != fingerprint;
         changed_block_counts[volume] = std::exchange(count.changed_block_count, 0);
-        ranges.push_back({make_block_key(volume, 0), make_block_key(volume + 1, 0)});
+        ranges.push_back({make_block_key(volume, 0), make_end_key(volume)});
     }
     if (needs_full_scan_) ranges = {kAllKeys};
     if (ranges.empty()) co_return;
@@ -196,7 +196,7 @@ Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_view_scan_due) {
         volumes_[volume].usage = {};
         volumes_[volume].family = {counts->tree->get_fingerprint(volume)};
     }
-    for (const VolumeUsage& usage : counts->totals) volumes_[usage.volume].usage = usage;
+    for (const VolumeUsage& usage : counts->totals) volumes_[usage.get_family()].usage = usage;
     for (auto& [volume, usage] : counts->families) volumes_[volume].family = std::move(usage);
     for (const auto& [volume, size] : counts->pruned_bytes) {
         if (runs->empty() || runs->back()->reference.address != base_run_address_) break;

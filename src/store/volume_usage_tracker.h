@@ -18,7 +18,7 @@ public:
     uint64_t get_released_bytes() const;
     uint64_t get_dropped_bytes() const;
     // Call for each Operation::kDropVolume.
-    void record_drop(VolumeId family);
+    void record_drop(FamilyId family);
     void set_pool_space(const PoolSpace& pool) { is_pool_nearly_full_ = is_pool_nearly_full(pool); }
 
 private:
@@ -42,8 +42,8 @@ private:
 
     JobRunner& jobs_;
     Manifest& manifest_;
-    std::map<VolumeId, VolumeCount> volumes_;     // By family.
-    std::map<VolumeId, uint64_t> dropped_bytes_;  // By family, until a pass has freed them.
+    std::map<FamilyId, VolumeCount> volumes_;     // By family.
+    std::map<FamilyId, uint64_t> dropped_bytes_;  // By family, until a pass has freed them.
     std::optional<ChunkAddress> base_run_address_;
     bool needs_full_scan_ = false;  // A run of format version 1 does not list its volumes.
     bool is_pool_nearly_full_ = false;

@@ -111,7 +111,7 @@ void WriteBuffer::fill_blocks(const VersionFilter& filter, uint64_t offset, std:
         if ((*memtable)->get_last_sequence() > last_sequence) continue;
         if (!(*memtable)->has_records() && !is_rule_enabled(Rule::kReadEvictedRecords)) continue;
         const BranchId branch = filter.find_visible_branch((*memtable)->get_generation());
-        if (branch == 0) continue;
+        if (branch == kNoBranch) continue;
         const BlockKey first_key = make_block_key(branch, offset);
         for (size_t index = 0; index < images.size(); ++index) {
             if (images[index].missing_sectors == 0) continue;

@@ -6,7 +6,7 @@ import shutil
 import nbd
 import pytest
 
-from harness import CONTROLLERS, DRIVES, MIB
+from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE
 
 SETTINGS = {"log.device_size": "32MiB", "store.flush_age": "1h"}
 
@@ -84,6 +84,7 @@ def test_deleted_snapshot_that_an_older_catalog_lists_is_damaged(make_cluster):
     for hold_name in ["first", "second"]:
         cluster.write_volume(volume, os.urandom(MIB))
         cluster.run_cli("array", "hold", hold_name)
+    cluster.kill_nodes(OBJECT_STORE)  # Its later copy of the catalog would rule out a forced takeover.
     force_copied_log_devices(cluster, DRIVES[:7])
     assert_snapshot_damaged(cluster, f"{volume}@deleted")
     assert cluster.read_volume(f"{volume}@whole", MIB) == whole_data

@@ -78,8 +78,8 @@ void run_fuzz_input(const FuzzInput& chunks) {
     StoreHarness harness(simulation, storage, kSettings, {.segment_floor = {kWriterEpoch, 256}, .state = chunks[0]});
     harness.crash_owners();
     Store& store = harness.get_store();
-    simulation.try_run_task(harness.get_executor(), store.read({kVolume}, 0, kBlockCount * kBlockSize), 2s);
-    simulation.try_run_task(harness.get_executor(), store.get_allocation({kVolume}, 0, kGiB), 2s);
+    simulation.try_run_task(harness.get_executor(), store.read({BranchId{kVolume}}, 0, kBlockCount * kBlockSize), 2s);
+    simulation.try_run_task(harness.get_executor(), store.get_allocation({BranchId{kVolume}}, 0, kGiB), 2s);
 
     // More runs and little space start merging and collection. A partial block is merged with the stored one.
     harness.pool_capacity = 64 * kKiB;
@@ -88,7 +88,7 @@ void run_fuzz_input(const FuzzInput& chunks) {
         store.request_flush();
         simulation.run_for(300ms);
     }
-    simulation.try_run_task(harness.get_executor(), store.read({kVolume}, 0, kBlockCount * kBlockSize), 2s);
+    simulation.try_run_task(harness.get_executor(), store.read({BranchId{kVolume}}, 0, kBlockCount * kBlockSize), 2s);
 }
 
 }  // namespace vdarray

@@ -225,17 +225,17 @@ void StoreHarness::restore_from_bucket() {
     crash_owners();
 }
 
-void StoreHarness::apply_record(Operation operation, VolumeId volume, uint64_t offset, uint64_t length,
+void StoreHarness::apply_record(Operation operation, BranchId branch, uint64_t offset, uint64_t length,
                                 Buffer payload) {
     const RecordHeader header{.epoch = state_.epoch,
                               .sequence = state_.get_last_sequence() + 1,
                               .offset = offset,
                               .length = length,
                               .is_encrypted = ciphers_.front().is_active() && !payload.empty(),
-                              .volume = volume,
+                              .branch = branch,
                               .operation = operation};
     Record& record = state_.unflushed_records.emplace_back(Record{header, std::move(payload)});
-    encode_payload(record, version_tree_->get_family(volume), ciphers_.front(), encrypted_payloads_,
+    encode_payload(record, version_tree_->get_family(branch), ciphers_.front(), encrypted_payloads_,
                    /*defers_compression=*/header.sequence % 3 == 0);
     get_store().apply(record);
 }

@@ -105,13 +105,17 @@ public:
     StoreHarness(Simulation& simulation, SegmentStorage& storage, StoreSettings settings, Checkpoint checkpoint = {});
 
     // Commits and applies a record. `payload` is empty unless `operation` is kWrite.
-    void apply_record(Operation operation, VolumeId volume, uint64_t offset, uint64_t length, Buffer payload = {});
-    void write(VolumeId volume, uint64_t offset, const Buffer& payload) {
-        apply_record(Operation::kWrite, volume, offset, payload.size(), payload);
+    void apply_record(Operation operation, BranchId branch, uint64_t offset, uint64_t length, Buffer payload = {});
+    // A volume id stands for its first branch.
+    void apply_record(Operation operation, VolumeId volume, uint64_t offset, uint64_t length, Buffer payload = {}) {
+        apply_record(operation, BranchId{volume}, offset, length, std::move(payload));
+    }
+    void write(auto volume_or_branch, uint64_t offset, const Buffer& payload) {
+        apply_record(Operation::kWrite, volume_or_branch, offset, payload.size(), payload);
     }
     Result<Buffer> read_view(VolumeView view, uint64_t offset, uint32_t length);
     Result<Buffer> read(VolumeId volume, uint64_t offset, uint32_t length) {
-        return read_view({volume}, offset, length);
+        return read_view({BranchId{volume}}, offset, length);
     }
     // For the current owner and later ones.
     void set_version_tree(std::shared_ptr<const VersionTree> tree) {

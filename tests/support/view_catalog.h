@@ -11,12 +11,12 @@ class ViewCatalog {
 public:
     // Has the volumes 1 to `volume_count`, of which the store learns with the first edit.
     ViewCatalog(StoreHarness& harness, VolumeId volume_count) : harness_(harness), next_volume_id_(volume_count + 1) {
-        for (VolumeId volume = 1; volume <= volume_count; ++volume) views_.push_back({{volume}, volume});
+        for (VolumeId volume = 1; volume <= volume_count; ++volume) views_.push_back({{BranchId{volume}}, volume});
     }
 
     Generation take_snapshot(std::span<const BranchId> branches) {
         const Generation generation = table_.next_generation++;
-        for (const BranchId branch : branches) views_.push_back({{branch, generation}, branch});
+        for (const BranchId branch : branches) views_.push_back({{branch, generation}, to_number(branch)});
         publish_tree();
         harness_.apply_record(Operation::kMarker, generation, 0, 0);
         return generation;
@@ -24,17 +24,17 @@ public:
     VolumeView take_snapshot(BranchId branch) { return {branch, take_snapshot(std::span(&branch, 1))}; }
     BranchId clone_snapshot(VolumeView snapshot) {
         const BranchId branch = *table_.add_branch(snapshot);
-        views_.push_back({{branch}, branch});
+        views_.push_back({{branch}, to_number(branch)});
         publish_tree();
         return branch;
     }
     void remove_view(VolumeView view) {
-        const VolumeId family = harness_.get_version_tree()->get_family(view.branch);
+        const FamilyId family = harness_.get_version_tree()->get_family(view.branch);
         std::erase_if(views_, [view](const OwnedView& owned) { return owned.view == view; });
         table_.remove_unused_branches(views_);
         publish_tree();
         if (harness_.get_version_tree()->get_family_views(family).get_count() == 0)
-            harness_.apply_record(Operation::kDropVolume, family, 0, 0);
+            harness_.apply_record(Operation::kDropVolume, get_first_branch(family), 0, 0);
     }
     // Makes this catalog replace a later one, as a forced takeover does.
     void force_takeover() {

@@ -25,7 +25,7 @@ public:
     ShardRedundancy add_views(ShardRedundancy redundancy, const VersionTree& tree) const {
         for (const auto& [view, entry] : entries_) {
             if (const OwnedView* owned = tree.find_view(view); view.is_head()) {
-                redundancy.unreadable_volumes.push_back(owned != nullptr ? owned->volume : view.branch);
+                redundancy.unreadable_volumes.push_back(owned != nullptr ? owned->volume : to_number(view.branch));
             } else if (redundancy.unreadable_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount) {
                 redundancy.unreadable_snapshots.push_back(view);
             }

@@ -12,7 +12,7 @@ void ShardBarrier::order_marker(Generation generation, Duration timeout) {
 }
 
 void ShardBarrier::append_marker() {
-    const RecordHeader header{.volume = generation_, .operation = operation_};
+    const RecordHeader header{.branch = BranchId{generation_}, .operation = operation_};
     is_marker_waiting_ = !queue_.has_room_for(header);
     if (!is_marker_waiting_) queue_.append({header});
 }

@@ -30,7 +30,7 @@ public:
     void record_commit(const RecordHeader& header) {
         if (is_marker_waiting_) append_marker();
         if (!header.is_marker()) return;
-        committed_generation_ = header.volume;
+        committed_generation_ = header.get_marker_generation();
         marker_committed_.notify_all();
     }
 

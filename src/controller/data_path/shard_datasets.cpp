@@ -8,8 +8,8 @@
 namespace vdarray {
 namespace {
 
-std::set<VolumeId> list_families(const Catalog& catalog, ShardId shard) {
-    std::set<VolumeId> families;
+std::set<FamilyId> list_families(const Catalog& catalog, ShardId shard) {
+    std::set<FamilyId> families;
     const auto add_volume = [&](const Volume& volume) {
         if (volume.shard == shard) families.insert(catalog.version_tree->get_family(volume.get_view().branch));
     };
@@ -18,9 +18,9 @@ std::set<VolumeId> list_families(const Catalog& catalog, ShardId shard) {
     return families;
 }
 
-std::vector<VolumeView> list_datasets(const VersionTree& tree, const std::set<VolumeId>& families) {
+std::vector<VolumeView> list_datasets(const VersionTree& tree, const std::set<FamilyId>& families) {
     std::vector<VolumeView> datasets;
-    for (const VolumeId family : families) {
+    for (const FamilyId family : families) {
         const ViewRange range = tree.get_family_views(family);
         for (const OwnedView& owned : tree.get_views().subspan(range.begin, range.get_count()))
             datasets.push_back(owned.view);
@@ -49,7 +49,7 @@ const std::vector<VolumeView>& ShardDatasets::list_damaged_snapshots(const Catal
 
 void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size) {
     const VersionTree& tree = *catalog.version_tree;
-    const std::set<VolumeId> families = list_families(catalog, shard_);
+    const std::set<FamilyId> families = list_families(catalog, shard_);
     // An earlier owner can have had a later catalog.
     std::vector<VolumeView> snapshots = retained_.list_snapshots();
     std::erase_if(snapshots, [&](VolumeView view) { return tree.can_resolve_view(view); });
@@ -59,8 +59,9 @@ void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& c
         if (view.is_head() && view.branch >= kFirstDerivedBranchId) heads.derived_branches.push_back(view.branch);
     }
     std::ranges::sort(heads.derived_branches);
-    for (const VolumeId family : families) {
-        if (tree.find_view({family}) == nullptr) heads.omitted_first_branches.push_back(family);
+    for (const FamilyId family : families) {
+        const BranchId branch = get_first_branch(family);
+        if (tree.find_view({branch}) == nullptr) heads.omitted_first_branches.push_back(branch);
     }
     if (const size_t size = encode(heads).size(); size <= max_size / 2) {
         checkpoint.retained_heads = std::move(heads);

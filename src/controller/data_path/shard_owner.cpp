@@ -35,7 +35,7 @@ RecordHeader make_header(const Piece& piece, bool is_encrypted) {
             .is_encrypted = is_encrypted,
             .origin_session = piece.id.session,
             .origin_piece = piece.id.number,
-            .volume = request.get_view().branch,
+            .branch = request.get_view().branch,
             .origin_open_piece_span = piece.open_piece_span,
             .origin_controller = piece.id.controller,
             .operation = request.operation == IoOperation::kWrite       ? Operation::kWrite
@@ -281,7 +281,7 @@ bool ShardOwner::try_to_admit(Piece& piece) {
             highest_request_catalog_version_ =
                 std::max(highest_request_catalog_version_, piece.request.catalog_version);
             Record record{header, std::move(piece.request.data)};
-            encode_payload(record, get_version_tree().get_family(header.volume), cipher_, encrypted_payloads_,
+            encode_payload(record, get_version_tree().get_family(header.branch), cipher_, encrypted_payloads_,
                            /*defers_compression=*/log_.get_queue().is_behind_schedule());
             log_.get_queue().append(std::move(record));
             return true;
@@ -336,7 +336,7 @@ void ShardOwner::on_commit(Record record) {
 // The records that a branch inherits precede a committed marker, so every later takeover recovers them.
 bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
     return std::ranges::any_of(unrepaired_headers_, [&](const RecordHeader& header) {
-        return !header.is_marker() && header.volume == request.get_view().branch &&
+        return !header.is_marker() && header.branch == request.get_view().branch &&
                (header.operation == Operation::kDropVolume || request.operation != IoOperation::kRead ||
                 (header.offset < request.offset + request.length && request.offset < header.offset + header.length));
     });
@@ -440,7 +440,7 @@ Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
         } else {
             unrepaired_headers->push_back(header);
         }
-        if (header.operation == Operation::kMarker) marked_generations->push_back(header.volume);
+        if (header.operation == Operation::kMarker) marked_generations->push_back(header.get_marker_generation());
         consumer(header);
     };
     const BackgroundThread& thread = select_background_thread();

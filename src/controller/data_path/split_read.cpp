@@ -20,16 +20,16 @@ void CrossingWriteTable::add_record(const RecordHeader& header) {
     last_sequence_ = header.sequence;
     const uint64_t boundary = (header.offset / kReadPieceSize + 1) * kReadPieceSize;
     if (header.length > kMaxRecordPayload || header.offset + header.length <= boundary) return;
-    current_generation_[{header.volume, boundary}] = header.sequence;
+    current_generation_[{header.branch, boundary}] = header.sequence;
     if (current_generation_.size() < kGenerationSize) return;
     previous_generation_ = std::exchange(current_generation_, {});
     unlisted_sequence_ = std::exchange(previous_generation_end_, header.sequence);
 }
 
-Sequence CrossingWriteTable::get_crossing_sequence(VolumeId volume, uint64_t offset) const {
+Sequence CrossingWriteTable::get_crossing_sequence(BranchId branch, uint64_t offset) const {
     if (offset % kReadPieceSize != 0) return 0;
     for (const Generation* generation : {&current_generation_, &previous_generation_}) {
-        if (const auto entry = generation->find({volume, offset}); entry != generation->end()) return entry->second;
+        if (const auto entry = generation->find({branch, offset}); entry != generation->end()) return entry->second;
     }
     return unlisted_sequence_;
 }

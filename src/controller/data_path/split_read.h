@@ -33,9 +33,9 @@ public:
     ReadVersion get_read_version(const IoRequest& read, Sequence start_sequence) const;
 
 private:
-    using Generation = absl::flat_hash_map<std::pair<VolumeId, uint64_t>, Sequence>;
+    using Generation = absl::flat_hash_map<std::pair<BranchId, uint64_t>, Sequence>;
 
-    Sequence get_crossing_sequence(VolumeId volume, uint64_t offset) const;
+    Sequence get_crossing_sequence(BranchId branch, uint64_t offset) const;
 
     Generation current_generation_;
     Generation previous_generation_;

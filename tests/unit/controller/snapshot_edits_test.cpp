@@ -15,7 +15,7 @@ using SnapshotEditsTest = SnapshotFixture;
 TEST_F(SnapshotEditsTest, PendingSnapshotIsRetainedButHidden) {
     ASSERT_EQ(request_snapshot(catalog, "s", {kData}, kTimeMs), Status());
     EXPECT_THAT(list_snapshots(), IsEmpty());
-    EXPECT_TRUE(is_retained({kData, 1}));
+    EXPECT_TRUE(is_retained({BranchId{kData}, 1}));
     EXPECT_EQ(clone_snapshot(catalog, "data@s", "copy").code(), StatusCode::kNotFound);
     EXPECT_EQ(request_snapshot(catalog, "s", {kData, kWal}, kTimeMs).code(), StatusCode::kAlreadyExists);
 }
@@ -27,10 +27,10 @@ TEST_F(SnapshotEditsTest, DeletedMemberFreesItsNameAtOnceAndItsBlocksOnRemoval) 
     const std::set<VolumeView> members = list_deleted_snapshot_members(catalog);
     ASSERT_EQ(delete_snapshot(catalog, "s"), Status());
     take_snapshot("s");
-    EXPECT_TRUE(is_retained({kData, 1}));
+    EXPECT_TRUE(is_retained({BranchId{kData}, 1}));
     remove_snapshot_members(catalog, members);
-    EXPECT_FALSE(is_retained({kData, 1}));
-    EXPECT_TRUE(is_retained({kWal, 1}));
+    EXPECT_FALSE(is_retained({BranchId{kData}, 1}));
+    EXPECT_TRUE(is_retained({BranchId{kWal}, 1}));
     EXPECT_THAT(list_snapshots(), ElementsAre("data@s", "wal@s"));
 }
 
@@ -66,9 +66,9 @@ TEST_F(SnapshotEditsTest, RollbackKeepsThePreviousBranchAndSizeInASnapshot) {
     ASSERT_EQ(roll_back_volumes(catalog, {"data@s"}, make_undo_name(catalog, kTimeMs), kTimeMs), Status());
     activate_snapshots();
     EXPECT_EQ(catalog.volumes[kData].size_bytes, kGiB);
-    EXPECT_FALSE(is_retained({kData}));
+    EXPECT_FALSE(is_retained({BranchId{kData}}));
     const Volume undo = *catalog.find_snapshot("data@undo-20270108T061500Z");
-    EXPECT_EQ(std::pair(undo.branch, undo.size_bytes), std::pair(kData, 2 * kGiB));
+    EXPECT_EQ(std::pair(undo.branch, undo.size_bytes), std::pair(BranchId{kData}, 2 * kGiB));
     EXPECT_EQ(make_undo_name(catalog, kTimeMs), "undo-20270108T061500Z-2");
 }
 

@@ -19,7 +19,7 @@ constexpr uint64_t kVolumeSize = kPieceCount * kReadPieceSize;
 class SplitReadTest : public testing::Test {
 protected:
     void apply_write(uint64_t offset, uint64_t length, VolumeId volume = kVolume) {
-        RecordHeader header{.offset = offset, .length = length, .volume = volume};
+        RecordHeader header{.offset = offset, .length = length, .branch = BranchId{volume}};
         header.sequence = table.get_last_sequence() + 1;
         table.add_record(header);
         if (volume != kVolume) return;

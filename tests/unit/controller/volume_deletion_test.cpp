@@ -44,9 +44,9 @@ TEST_F(VolumeDeletionTest, VolumeAndItsSnapshotsAreRemovedAfter24HoursAndItsClon
     purge_volume(catalog, kData);
     EXPECT_FALSE(get_recoverable_volume(catalog, "data", kData).ok());
     apply_removals();
-    EXPECT_FALSE(is_retained({kData}) || is_retained({kData, 1}));
+    EXPECT_FALSE(is_retained({BranchId{kData}}) || is_retained({BranchId{kData}, 1}));
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, IsEmpty());
-    EXPECT_EQ(catalog.branches.origins.at(catalog.find_volume("copy")->branch), (VolumeView{kData, 1}));
+    EXPECT_EQ(catalog.branches.origins.at(catalog.find_volume("copy")->branch), (VolumeView{BranchId{kData}, 1}));
 }
 
 TEST_F(VolumeDeletionTest, OldestIsPurgedBeyondTheLimit) {

@@ -250,7 +250,7 @@ TEST_F(LogRecoveryTest, ReportsOnlyTheIntactHeadersOfFragmentsThatCorruptionHasD
     commit_root(make_root(0, kFirstEpoch, 1));
     append_separately(1, 4);
     constexpr size_t kHeaderOffset = offsetof(FragmentHeader, record);
-    device.flip_bit(get_block_offset(0) + sizeof(LogWriteHeader) + kHeaderOffset + offsetof(RecordHeader, volume));
+    device.flip_bit(get_block_offset(0) + sizeof(LogWriteHeader) + kHeaderOffset + offsetof(RecordHeader, branch));
     device.flip_bit(get_block_offset(1) + sizeof(LogWriteHeader) + sizeof(FragmentHeader));
     device.flip_bit(get_block_offset(2));
     const Buffer header = make_test_fragment(0, kFirstEpoch, 2).get_slice(kHeaderOffset, sizeof(RecordHeader));

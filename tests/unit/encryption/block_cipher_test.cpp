@@ -13,7 +13,7 @@
 namespace vdarray {
 namespace {
 
-constexpr BlockPosition kPosition{.block_offset = 5 * kBlockSize, .family = 7};
+constexpr BlockPosition kPosition{.block_offset = 5 * kBlockSize, .family = FamilyId{7}};
 constexpr EncryptionKey kFirstKey{1, 2, 3};
 constexpr EncryptionKey kSecondKey{4, 5, 6};
 

@@ -125,8 +125,9 @@ TEST_F(NbdTransmissionTest, DeletionSendsAFinalReplyAndDiscardsLaterRequests) {
 
 TEST_F(NbdTransmissionTest, RollbackSendsAFinalReplySoThatTheClientDoesNotReconnect) {
     TestClient& client = open_client();
-    publish_catalog_edit(
-        [&](Catalog& catalog) { catalog.volumes[volume].branch = catalog.branches.add_branch({volume, 1}).value(); });
+    publish_catalog_edit([&](Catalog& catalog) {
+        catalog.volumes[volume].branch = catalog.branches.add_branch({BranchId{volume}, 1}).value();
+    });
     EXPECT_EQ(client.receive_error(), Error::kShutdown);
 }
 

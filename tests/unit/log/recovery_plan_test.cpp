@@ -157,7 +157,7 @@ TEST_F(RecoveryPlanTest, UsesASalvagedHeaderOnlyIfItsEpochIsAssignedAndItsCopies
     };
     EXPECT_EQ(add_header(0, {.epoch = kOldEpoch, .sequence = 1}), 0);
     EXPECT_EQ(add_header(1, {.epoch = kOpenEpoch, .sequence = 1}), 2);
-    EXPECT_EQ(add_header(2, {.epoch = kOpenEpoch, .sequence = 1, .volume = 1}), 0);
+    EXPECT_EQ(add_header(2, {.epoch = kOpenEpoch, .sequence = 1, .branch = BranchId{1}}), 0);
 }
 
 TEST_F(RecoveryPlanTest, UsesTheFragmentsOfDamagedLogsButNotTheirLackOfARecord) {

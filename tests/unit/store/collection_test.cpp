@@ -229,7 +229,7 @@ TEST_F(Collection, FlushesAboveAnUnreadableRun) {
 TEST_F(Collection, RetriesAReadWhoseSegmentWasDeleted) {
     storage.read_latency = {20s, 20s};
     TaskScope scope(harness->get_executor());
-    auto read = start_task(scope, get_store().read({kVolume}, kBlockSize, kBlockSize));
+    auto read = start_task(scope, get_store().read({kBranch}, kBlockSize, kBlockSize));
     storage.read_latency = {50us, 500us};
     discard_even_blocks();
     ASSERT_TRUE(wait_until_stored_at_most(0.55 * kDataSize));
@@ -242,7 +242,7 @@ TEST_F(Collection, NeverAnswersADeposedReadWhoseSegmentWasDeleted) {
     harness->depose_owner();
     discard_even_blocks();
     ASSERT_TRUE(wait_until_stored_at_most(0.52 * kDataSize, 1min));
-    EXPECT_FALSE(simulation.try_run_task(harness->get_executor(), deposed_store.read({kVolume}, 0, kBlockSize), 1min));
+    EXPECT_FALSE(simulation.try_run_task(harness->get_executor(), deposed_store.read({kBranch}, 0, kBlockSize), 1min));
 }
 
 TEST_F(Collection, SweepsTheOrphansOfADeposedOwnerAfterACompleteListing) {

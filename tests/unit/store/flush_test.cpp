@@ -295,7 +295,7 @@ TEST_F(Reads, ReportExactAllocationAcrossTenTerabytes) {
                                                  {kBlockSize, true},
                                                  {(kBlockCount - 1001) * kBlockSize, false}};
     for (int round = 0; round < 2; ++round) {
-        auto query = get_store().get_allocation({kVolume}, 0, kBlockCount * kBlockSize);
+        auto query = get_store().get_allocation({kBranch}, 0, kBlockCount * kBlockSize);
         EXPECT_EQ(simulation.run_task(harness->get_executor(), std::move(query)).value(), expected);
         expect_blocks(kBlockCount - 1, kBlockCount);
         harness->flush_records();

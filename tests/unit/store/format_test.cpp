@@ -130,15 +130,15 @@ TEST_F(BlockCodec, RejectsMalformedInput) {
 TEST(Chunk, ChecksumCoversKeyAndLocation) {
     const ChunkAddress address{{{1}, 2}, 3, 4100, kBlockSize};
     const std::set<uint32_t> checksums{
-        compute_identity_checksum({1, 1}, {address, make_block_key(1, 0)}),
-        compute_identity_checksum({2, 1}, {address, make_block_key(1, 0)}),
-        compute_identity_checksum({1, 2}, {address, make_block_key(1, 0)}),
-        compute_identity_checksum({1, 1}, {address, make_block_key(2, 0)}),
-        compute_identity_checksum({1, 1}, {address, make_block_key(1, kBlockSize)}),
-        compute_identity_checksum({1, 1}, {{{{2}, 2}, 3, 4100, kBlockSize}, make_block_key(1, 0)}),
-        compute_identity_checksum({1, 1}, {{{{1}, 3}, 3, 4100, kBlockSize}, make_block_key(1, 0)}),
-        compute_identity_checksum({1, 1}, {{{{1}, 2}, 4, 4100, kBlockSize}, make_block_key(1, 0)}),
-        compute_identity_checksum({1, 1}, {{{{1}, 2}, 3, 8200, kBlockSize}, make_block_key(1, 0)})};
+        compute_identity_checksum({1, 1}, {address, make_block_key(FamilyId{1}, 0)}),
+        compute_identity_checksum({2, 1}, {address, make_block_key(FamilyId{1}, 0)}),
+        compute_identity_checksum({1, 2}, {address, make_block_key(FamilyId{1}, 0)}),
+        compute_identity_checksum({1, 1}, {address, make_block_key(FamilyId{2}, 0)}),
+        compute_identity_checksum({1, 1}, {address, make_block_key(FamilyId{1}, kBlockSize)}),
+        compute_identity_checksum({1, 1}, {{{{2}, 2}, 3, 4100, kBlockSize}, make_block_key(FamilyId{1}, 0)}),
+        compute_identity_checksum({1, 1}, {{{{1}, 3}, 3, 4100, kBlockSize}, make_block_key(FamilyId{1}, 0)}),
+        compute_identity_checksum({1, 1}, {{{{1}, 2}, 4, 4100, kBlockSize}, make_block_key(FamilyId{1}, 0)}),
+        compute_identity_checksum({1, 1}, {{{{1}, 2}, 3, 8200, kBlockSize}, make_block_key(FamilyId{1}, 0)})};
     EXPECT_EQ(checksums.size(), 9U);
 }
 

@@ -149,7 +149,7 @@ TEST_F(IncompleteBlocks, ReadOfAnUnreachableSegmentEndsOnceTheMapOmitsIt) {
     fill_volume();
     storage.unreachable_segments = data_segments;
     TaskScope scope(harness->get_executor());
-    auto read = start_task(scope, get_store().read({kVolume}, 0, kBlockSize));
+    auto read = start_task(scope, get_store().read({kBranch}, 0, kBlockSize));
     simulation.run_for(1min);
     ASSERT_FALSE(read.is_ready());
     write_block(0);
@@ -163,9 +163,9 @@ TEST_F(IncompleteBlocks, TakeTheirSectorsOnlyFromTheirOwnAncestors) {
     storage.hidden_segments = data_segments;
     std::map<VolumeView, Bytes> contents;
     write_bytes(0, kSectorSize);
-    const VolumeView removed_snapshot = catalog.take_snapshot(kVolume);
+    const VolumeView removed_snapshot = catalog.take_snapshot(kBranch);
     write_bytes(kSectorSize, kSectorSize);
-    const VolumeView snapshot = catalog.take_snapshot(kVolume);
+    const VolumeView snapshot = catalog.take_snapshot(kBranch);
     const BranchId clone = catalog.clone_snapshot(snapshot);
     contents[snapshot] = contents[{clone}] = expected;
     const Buffer sector = make_random_buffer(kSectorSize, 1);
@@ -176,7 +176,7 @@ TEST_F(IncompleteBlocks, TakeTheirSectorsOnlyFromTheirOwnAncestors) {
     // The first pass cannot read the oldest chunk, and the second completes the blocks.
     for (const bool is_completed : {false, true}) {
         for (uint64_t index = 1; index < kBlockCount / 2; ++index) write_bytes(index * kBlockSize, kBlockSize);
-        contents[{kVolume}] = expected;
+        contents[{kBranch}] = expected;
         simulation.run_for(5min);
         storage.hidden_segments.clear();
         EXPECT_EQ(load_committed_runs().back()->footer.incomplete_blocks.empty(), is_completed);

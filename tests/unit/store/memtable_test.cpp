@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kBlockCount = 256;
 
 std::vector<std::tuple<BlockKey, BlockKey, bool>> list_entries(const Memtable& memtable) {
-    KeyRange range{make_block_key(1, 0), make_block_key(2, 0)};
+    KeyRange range{make_block_key(BranchId{1}, 0), make_block_key(BranchId{2}, 0)};
     std::vector<std::tuple<BlockKey, BlockKey, bool>> entries;
     for (const MapEntry& entry : memtable.collect_entries(range, SIZE_MAX))
         entries.emplace_back(entry.keys.begin, entry.keys.end, entry.is_tombstone());
@@ -26,7 +26,7 @@ TEST(MemtableTest, RecoveredHeadersGiveTheSameIndexAsTheirRecords) {
         for (Sequence sequence = 1; sequence <= record_count; ++sequence) {
             RecordHeader header;
             header.sequence = sequence;
-            header.volume = 1;
+            header.branch = BranchId{1};
             header.offset = random.generate_below(kBlockCount * kSectorsPerBlock) * kSectorSize;
             header.length = (1 + random.generate_below(8 * kSectorsPerBlock)) * kSectorSize;
             header.operation = random.generate_below(3) == 0 ? Operation::kWrite : Operation::kZeroRange;

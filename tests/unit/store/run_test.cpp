@@ -9,7 +9,7 @@
 namespace vdarray {
 namespace {
 
-constexpr VolumeId kFamily = 1;
+constexpr FamilyId kFamily{1};
 
 // The versions of one key, and the offsets of their chunks. Offset 0 stands for a tombstone.
 using VersionOffsets = std::vector<std::pair<BlockVersion, uint32_t>>;

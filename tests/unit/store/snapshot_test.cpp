@@ -69,11 +69,11 @@ private:
 };
 
 TEST_F(StoreSnapshotTest, ReportsSpaceOfEachViewAlsoAfterTakeover) {
-    write_range(kVolume, 0, kBlockCount, 1);
-    const VolumeView first = catalog->take_snapshot(kVolume);
-    write_range(kVolume, 0, 100, 2);
-    const VolumeView second = catalog->take_snapshot(kVolume);
-    write_range(kVolume, 70, 200, 3);
+    write_range(kBranch, 0, kBlockCount, 1);
+    const VolumeView first = catalog->take_snapshot(kBranch);
+    write_range(kBranch, 0, 100, 2);
+    const VolumeView second = catalog->take_snapshot(kBranch);
+    write_range(kBranch, 70, 200, 3);
     harness->apply_record(Operation::kZeroRange, kVolume, 350 * kBlockSize, 50 * kBlockSize);
     for (int round = 0; round < 2; ++round, harness->crash_owners()) {
         finish_background_work();
@@ -89,16 +89,16 @@ TEST_F(StoreSnapshotTest, ReportsSpaceOfEachViewAlsoAfterTakeover) {
     const BranchId clone = catalog->clone_snapshot(second);
     finish_background_work();
     EXPECT_EQ(count_exclusive_blocks(second), 0U);
-    EXPECT_EQ(count_volume_blocks(clone), kBlockCount);
+    EXPECT_EQ(count_volume_blocks(to_number(clone)), kBlockCount);
 }
 
 TEST_F(StoreSnapshotTest, RemovalFreesSpaceInFullPool) {
     harness->pool_capacity = 3.4 * kBlockCount * kBlockSize;
     std::vector<VolumeView> snapshots;
     for (uint64_t seed = 1; seed <= 3; ++seed) {
-        write_range(kVolume, 0, kBlockCount, seed);
+        write_range(kBranch, 0, kBlockCount, seed);
         // Neither of the two has an exclusive block.
-        snapshots.insert(snapshots.end(), {catalog->take_snapshot(kVolume), catalog->take_snapshot(kVolume)});
+        snapshots.insert(snapshots.end(), {catalog->take_snapshot(kBranch), catalog->take_snapshot(kBranch)});
         finish_background_work();
     }
     ASSERT_TRUE(get_store().is_full());
@@ -111,18 +111,18 @@ TEST_F(StoreSnapshotTest, RemovalFreesSpaceInFullPool) {
     EXPECT_LT(storage.get_stored_bytes(), 2.4 * kBlockCount * kBlockSize);
     EXPECT_EQ(harness->read_view(snapshots[0], 0, kBlockSize).status().code(), StatusCode::kNotFound);
     expect_range(snapshots[2], 0, kBlockCount, 2);
-    expect_range({kVolume}, 0, kBlockCount, 3);
+    expect_range({kBranch}, 0, kBlockCount, 3);
 }
 
 TEST_F(StoreSnapshotTest, CloneOutlivesItsSourceAndKeepsOnlyWhatItSees) {
-    write_range(kVolume, 0, kBlockCount, 1);
-    const VolumeView snapshot = catalog->take_snapshot(kVolume);
+    write_range(kBranch, 0, kBlockCount, 1);
+    const VolumeView snapshot = catalog->take_snapshot(kBranch);
     const BranchId clone = catalog->clone_snapshot(snapshot);
-    write_range(kVolume, 0, kBlockCount, 2);
+    write_range(kBranch, 0, kBlockCount, 2);
     write_range(clone, 0, 100, 3);
     finish_background_work();
     catalog->remove_view(snapshot);
-    catalog->remove_view({kVolume});
+    catalog->remove_view({kBranch});
     finish_background_work();
     expect_range({clone}, 0, 100, 3);
     expect_range({clone}, 100, kBlockCount, 1);
@@ -137,10 +137,10 @@ TEST_F(StoreSnapshotTest, KeepsMoreVersionsOfOneBlockThanFitInPage) {
     std::vector<VolumeView> snapshots;
     for (uint64_t seed = 1; seed <= kVersionCount; ++seed) {
         harness->apply_record(Operation::kZeroRange, kVolume, 0, kBlockCount * kBlockSize);
-        write_range(kVolume, 1, 2 + seed % 2, seed);
-        snapshots.push_back(catalog->take_snapshot(kVolume));
+        write_range(kBranch, 1, 2 + seed % 2, seed);
+        snapshots.push_back(catalog->take_snapshot(kBranch));
     }
-    merge_all_runs(kVolume);
+    merge_all_runs(kBranch);
     harness->crash_owners();
     for (uint64_t seed = 1; seed <= kVersionCount; ++seed) {
         expect_range(snapshots[seed - 1], 1, 2 + seed % 2, seed);
@@ -155,8 +155,8 @@ TEST_F(StoreSnapshotTest, KeepsMoreVersionsOfOneBlockThanFitInPage) {
 }
 
 TEST_F(StoreSnapshotTest, LookUpCostDoesNotGrowWithChainOfRollbacks) {
-    write_range(kVolume, 0, kBlockCount, 1);
-    BranchId branch = kVolume;
+    write_range(kBranch, 0, kBlockCount, 1);
+    BranchId branch = kBranch;
     for (uint64_t index = 1; index < kBlockCount; ++index) {
         const VolumeView snapshot = catalog->take_snapshot(branch);
         branch = catalog->clone_snapshot(snapshot);
@@ -171,27 +171,27 @@ TEST_F(StoreSnapshotTest, LookUpCostDoesNotGrowWithChainOfRollbacks) {
 }
 
 TEST_F(StoreSnapshotTest, RelocatedOldVersionDoesNotHideNewerOne) {
-    write_range(kVolume, 0, kBlockCount, 1);
+    write_range(kBranch, 0, kBlockCount, 1);
     harness->flush_records();
     for (uint64_t index = 1; index < kBlockCount; index += 2) {
         harness->apply_record(Operation::kZeroRange, kVolume, index * kBlockSize, kBlockSize);
     }
-    const VolumeView snapshot = catalog->take_snapshot(kVolume);
-    write_range(kVolume, 0, kBlockCount, 2);
+    const VolumeView snapshot = catalog->take_snapshot(kBranch);
+    write_range(kBranch, 0, kBlockCount, 2);
     finish_background_work();
     ASSERT_GT(harness->get_counter("store_segment_bytes_total", {{"cause", "collection"}}), 0);
-    expect_range({kVolume}, 0, kBlockCount, 2);
+    expect_range({kBranch}, 0, kBlockCount, 2);
     for (uint64_t index = 0; index < kBlockCount; ++index) expect_range(snapshot, index, index + 1, 1 - index % 2);
 }
 
 TEST_F(StoreSnapshotTest, DamageIsAttributedToViewsThatSeeIt) {
-    write_range(kVolume, 0, 30, 1);
-    const VolumeView damaged_snapshot = catalog->take_snapshot(kVolume);
+    write_range(kBranch, 0, 30, 1);
+    const VolumeView damaged_snapshot = catalog->take_snapshot(kBranch);
     harness->flush_records();
     const std::set<SegmentId> damaged_segments{storage.segments.begin()->first};
     const BranchId clone = catalog->clone_snapshot(damaged_snapshot);
-    write_range(kVolume, 0, 30, 2);
-    catalog->take_snapshot(kVolume);
+    write_range(kBranch, 0, 30, 2);
+    catalog->take_snapshot(kBranch);
     harness->flush_records();
 
     const ChunkReader reader{storage, {.array_id = 1}};
@@ -200,39 +200,39 @@ TEST_F(StoreSnapshotTest, DamageIsAttributedToViewsThatSeeIt) {
     const AffectedViews views =
         simulation.run_task(find_views_in_segments(reader, runs, *harness->get_version_tree(), damaged_segments))
             .value();
-    EXPECT_EQ(views.volumes, std::set{clone});
+    EXPECT_EQ(views.volumes, std::set{to_number(clone)});
     EXPECT_EQ(views.snapshots, std::set{damaged_snapshot});
 }
 
 TEST_F(StoreSnapshotTest, ForcedTakeoverPrunesNoVolumeOrCloneOfTheLostCatalog) {
-    const VolumeView snapshot = catalog->take_snapshot(kVolume);
+    const VolumeView snapshot = catalog->take_snapshot(kBranch);
     ViewCatalog older_catalog = *catalog;
     const BranchId clone = catalog->clone_snapshot(snapshot);
     write_range(clone, 0, kBlockCount, 1);
-    write_range(kVolume + 1, 0, kBlockCount, 2);
+    write_range(BranchId{kVolume + 1}, 0, kBlockCount, 2);
     harness->flush_records();
     const std::shared_ptr<const VersionTree> lost_tree = harness->get_version_tree();
     older_catalog.force_takeover();
-    write_range(kVolume, 0, kBlockCount, 3);
+    write_range(kBranch, 0, kBlockCount, 3);
     finish_background_work();
     harness->set_version_tree(lost_tree);
     expect_range({clone}, 0, kBlockCount, 1);
-    expect_range({kVolume + 1}, 0, kBlockCount, 2);
+    expect_range({BranchId{kVolume + 1}}, 0, kBlockCount, 2);
 }
 
 TEST_F(StoreSnapshotTest, DiscardsThatAddUpToTheAddressRangeDropNothing) {
     constexpr uint64_t kDiscardCount = 4;
-    write_range(kVolume, 0, kBlockCount, 1);
+    write_range(kBranch, 0, kBlockCount, 1);
     finish_background_work();
     // A merge of a tier puts them into one run.
     for (uint64_t index = 0; index < 12; ++index) {
         if (index < kDiscardCount)
             harness->apply_record(Operation::kZeroRange, kVolume, kGiB, kMaxAddressableVolumeSize / kDiscardCount);
-        write_range(kVolume, 0, 1, 1);
-        catalog->take_snapshot(kVolume);
+        write_range(kBranch, 0, 1, 1);
+        catalog->take_snapshot(kBranch);
     }
     finish_background_work();
-    expect_range({kVolume}, 0, kBlockCount, 1);
+    expect_range({kBranch}, 0, kBlockCount, 1);
 }
 
 }  // namespace

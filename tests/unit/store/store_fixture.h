@@ -12,6 +12,7 @@ namespace vdarray {
 class StoreFixture : public testing::Test {
 protected:
     static constexpr VolumeId kVolume = 1;
+    static constexpr BranchId kBranch{kVolume};
     static constexpr uint64_t kStoredBlockSize = kBlockSize + kEncryptionOverhead;
 
     void start_store(StoreSettings settings = {}) {

@@ -51,7 +51,8 @@ public:
     StoreChecker(uint64_t seed, const std::optional<StoreSettings>& settings)
         : simulation_(seed), harness_(simulation_, storage_, settings ? *settings : generate_settings()) {
         harness_.pool_capacity = simulation_.get_random().choose_from({2 * kMiB, 4 * kMiB, kGiB});
-        for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) views_[{volume}].family = volume;
+        for (VolumeId volume = 1; volume <= kVolumeCount; ++volume)
+            views_[{BranchId{volume}}].family = FamilyId{volume};
     }
 
     void run_step(Action action, uint32_t seed) {
@@ -150,7 +151,7 @@ private:
         Bytes bytes = Bytes(kVolumeSize);
         // Of the last change of each block. 0: none, or one that discarded all of it.
         std::vector<Sequence> block_sequences = std::vector<Sequence>(kVolumeSize / kBlockSize);
-        VolumeId family = 0;
+        FamilyId family{};
     };
 
     StoreSettings generate_settings() {
@@ -175,7 +176,7 @@ private:
         return {branches[random.generate_below(branches.size())]};
     }
 
-    VolumeView select_view(SimulationRandom& random, std::optional<VolumeId> family = std::nullopt) const {
+    VolumeView select_view(SimulationRandom& random, std::optional<FamilyId> family = std::nullopt) const {
         for (;;) {
             const auto& [view, model] = *std::next(views_.begin(), random.generate_below(views_.size()));
             if (!family || model.family == family) return view;
@@ -200,7 +201,7 @@ private:
         apply_change({Operation::kWrite, range, payload});
     }
 
-    size_t count_views(VolumeId family) const {
+    size_t count_views(FamilyId family) const {
         return std::ranges::count(views_ | std::views::values, family, &ViewModel::family);
     }
 
@@ -264,7 +265,8 @@ private:
 
     ViewModel replay_changes(VolumeView view) const {
         const auto origin = origins_.find(view.branch);
-        ViewModel model = origin == origins_.end() ? ViewModel{.family = view.branch} : replay_changes(origin->second);
+        ViewModel model = origin == origins_.end() ? ViewModel{.family = get_first_branch_family(view.branch)}
+                                                   : replay_changes(origin->second);
         for (Sequence sequence = 1; sequence <= changes_.size(); ++sequence) {
             const Change& change = changes_[sequence - 1];
             if (change.range.view.branch == view.branch && (view.is_head() || change.generation < view.generation)) {
@@ -281,8 +283,8 @@ private:
         set_checkpoint_generation(checkpoint, catalog_.get_last_generation());
         harness_.restore_from_bucket();
         // A restore repeats the deletions that its checkpoint can lack.
-        for (VolumeId family = 1; family <= kVolumeCount; ++family) {
-            if (count_views(family) == 0) harness_.apply_record(Operation::kDropVolume, family, 0, 0);
+        for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
+            if (count_views(FamilyId{volume}) == 0) harness_.apply_record(Operation::kDropVolume, volume, 0, 0);
         }
         const DurableShardState& state = harness_.get_durable_state();
         changes_.resize(state.checkpoint.flushed_sequence);

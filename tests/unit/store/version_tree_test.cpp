@@ -11,7 +11,7 @@
 namespace vdarray {
 namespace {
 
-constexpr VolumeId kFamily = 1;
+constexpr FamilyId kFamily{1};
 constexpr KeyRange kKeys{make_block_key(kFamily, 0), make_block_key(kFamily, 0) + 1};
 
 // The history of one block under random writes, discards, snapshots, clones and removals.
@@ -42,9 +42,9 @@ struct BlockHistory {
     std::shared_ptr<const VersionTree> make_tree() {
         std::vector<OwnedView> views;
         views.reserve(view_lengths.size());
-        for (const auto& [view, length] : view_lengths) views.push_back({view, view.branch});
+        for (const auto& [view, length] : view_lengths) views.push_back({view, to_number(view.branch)});
         table.remove_unused_branches(views);
-        return std::make_shared<const VersionTree>(table, kFamily + 1, views);
+        return std::make_shared<const VersionTree>(table, to_number(kFamily) + 1, views);
     }
 
     void check_views(const VersionTree& tree) const {
@@ -57,7 +57,8 @@ struct BlockHistory {
     }
 
     BranchTable table;
-    std::map<VolumeView, uint32_t> view_lengths{{{kFamily}, 0}};  // Each write has its own length. 0: zeros.
+    std::map<VolumeView, uint32_t> view_lengths{
+        {{get_first_branch(kFamily)}, 0}};  // Each write has its own length. 0: zeros.
     EntryList stack;
     std::shared_ptr<const VersionTree> outdated_tree = std::make_shared<const VersionTree>();
 };
@@ -94,7 +95,7 @@ RC_GTEST_PROP(FamilyUsageCounter, MatchesModel, (uint64_t seed)) {
     for (const auto& [length, views] : views_by_length) {
         if (std::ranges::none_of(views, &VolumeView::is_head)) snapshot_bytes += length;
         for (const VolumeView view : views) {
-            if (view.is_head()) RC_ASSERT(usage.volumes[view.branch].stored_bytes == length);
+            if (view.is_head()) RC_ASSERT(usage.volumes[to_number(view.branch)].stored_bytes == length);
             RC_ASSERT(usage.exclusive_bytes[view] == (views.size() == 1 && !view.is_head() ? length : 0));
         }
     }
@@ -102,10 +103,10 @@ RC_GTEST_PROP(FamilyUsageCounter, MatchesModel, (uint64_t seed)) {
 }
 
 TEST(VersionPruner, KeepsTombstoneThatSpansRemovedAndExistingVolume) {
-    const std::vector<OwnedView> views{{{2}, 2}};
+    const std::vector<OwnedView> views{{{BranchId{2}}, 2}};
     const VersionTree tree({}, 3, views);
     const ShardAddress shard;
-    EntryList entries{{.keys = {make_block_key(1, 0), make_block_key(2, kMiB)}}};
+    EntryList entries{{.keys = {make_block_key(FamilyId{1}, 0), make_block_key(FamilyId{2}, kMiB)}}};
     VersionPruner(tree, shard, /*is_base=*/false).prune_entries(entries);
     EXPECT_EQ(entries.size(), 1U);
 }

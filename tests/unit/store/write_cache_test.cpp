@@ -136,7 +136,7 @@ TEST_F(Eviction, AnswersAReadWhoseRecordIsTrimmedDuringTheFetch) {
     write_without_backpressure(0, 3 * kBufferBlockCount);
     harness->get_durable_state().are_fetches_paused = true;
     TaskScope scope(harness->get_executor());
-    auto read = start_task(scope, get_store().read({kVolume}, 2 * kBufferBlockCount * kBlockSize, kBlockSize));
+    auto read = start_task(scope, get_store().read({kBranch}, 2 * kBufferBlockCount * kBlockSize, kBlockSize));
     simulation.run_for(1s);
     ASSERT_FALSE(read.is_ready());
     storage.is_object_store_paused = false;
