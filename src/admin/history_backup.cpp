@@ -1,6 +1,7 @@
 #include "admin/history_backup.h"
 
-#include "format/checked_object.h"
+#include "common/checksum.h"
+#include "format/mirrored_object.h"
 #include "format/object_keys.h"
 #include "io/retry.h"
 
@@ -23,7 +24,7 @@ Task<uint32_t> download_hour(Runtime runtime, std::string key, TrafficHistory& h
         const Result<Buffer> object = co_await runtime.object_store.get_object(key, std::nullopt);
         if (absl::IsNotFound(object.status())) co_return 0;
         if (!object.ok()) continue;
-        const auto points = decode_checked_object<std::vector<HistoryPoint>>(key, *object);
+        const auto points = decode_mirrored_object<std::vector<HistoryPoint>>(key, *object);
         if (points.ok()) history.merge_points(*points);
         co_return compute_crc32c(*object);
     }
@@ -50,7 +51,7 @@ Task<> run_history_backup(Runtime runtime, ArrayId array_id, TrafficHistory& his
             const uint64_t hour = time_ms / kHourMs - age;
             const std::vector<HistoryPoint> points = history.list_points(hour * kHourMs, (hour + 1) * kHourMs);
             const std::string key = get_hour_key(array_id, hour);
-            const Buffer object = encode_checked_object(points);
+            const Buffer object = encode_mirrored_object(encode(points));
             const uint32_t checksum = compute_crc32c(object);
             if (points.empty() || checksum == checksums[key]) continue;
             if (!(co_await runtime.object_store.put_object(key, object)).ok()) break;

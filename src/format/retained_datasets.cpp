@@ -7,9 +7,7 @@ namespace vdarray {
 RetainedSnapshots RetainedSnapshots::make(std::span<const VolumeView> snapshots, Generation generation_limit,
                                           size_t max_size) {
     std::map<Generation, std::vector<BranchId>> branches_by_generation;
-    for (const auto& [branch, generation] : snapshots) {
-        if (generation < generation_limit) branches_by_generation[generation].push_back(branch);
-    }
+    for (const auto& [branch, generation] : snapshots) branches_by_generation[generation].push_back(branch);
     RetainedSnapshots retained{generation_limit};
     size_t size = 0;
     for (auto& [generation, branches] : branches_by_generation) {
@@ -18,7 +16,7 @@ RetainedSnapshots RetainedSnapshots::make(std::span<const VolumeView> snapshots,
         if (!retained.generations_by_branches.contains(branches))
             size += 2 * sizeof(uint32_t) + std::span(branches).size_bytes();
         if (size > max_size) {
-            retained.generation_limit = generation;
+            retained.generation_limit = std::min(generation_limit, generation);
             break;
         }
         retained.generations_by_branches[branches].push_back(generation);

@@ -16,7 +16,7 @@ struct RetainedSnapshots {
     bool is_snapshot_omitted(VolumeView snapshot) const;
     std::vector<VolumeView> list_snapshots() const;
 
-    Generation generation_limit = 0;  // Nothing is known about the snapshots from this generation on.
+    Generation generation_limit = 0;  // The list can lack snapshots from this generation on.
     std::map<std::vector<BranchId>, std::vector<Generation>> generations_by_branches;  // Each vector is ascending.
 
     VDARRAY_TAGGED_FIELDS(generation_limit, generations_by_branches)

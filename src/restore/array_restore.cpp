@@ -160,7 +160,7 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
         }
     }
     catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
-    catalog.branches.next_branch_id += kRestoredVolumeIdGap;
+    catalog.branches.next_branch_id = BranchId{to_number(catalog.branches.next_branch_id) + kRestoredVolumeIdGap};
     for (const InspectedShard& shard : point.shards) {
         catalog.branches.next_generation =
             std::max(catalog.branches.next_generation, get_checkpoint_generation(shard.root.checkpoint) + 1);

@@ -4,6 +4,7 @@
 
 #include "controller/snapshot_edits.h"
 #include "controller/volume_deletion.h"
+#include "store/manifest.h"
 #include "store/version_tree.h"
 
 namespace vdarray {
@@ -20,15 +21,14 @@ std::map<VolumeId, Volume> collect_volumes(const Catalog& catalog) {
     return volumes;
 }
 
-// Returns the views of `catalog` whose blocks no shard can have freed by the time of `later_catalog`.
-std::set<VolumeView> collect_retained_views(const Catalog& catalog, Catalog later_catalog) {
-    finish_deletions(later_catalog);
-    std::set<VolumeView> views;
-    for (const auto& [view, volume] : later_catalog.list_views()) {
-        // A rollback replaces a head with a snapshot.
-        views.insert(view.generation < catalog.branches.next_generation ? view : VolumeView{view.branch});
-    }
-    return views;
+bool is_head_freed(const Catalog& catalog, const Checkpoint& checkpoint, BranchId branch) {
+    if (checkpoint.catalog_version <= catalog.version || !checkpoint.retained_heads ||
+        !checkpoint.retained_heads->is_head_omitted(branch))
+        return false;
+    // A rollback replaces a head with a snapshot.
+    return std::ranges::none_of(checkpoint.retained_snapshots.list_snapshots(), [&](VolumeView snapshot) {
+        return snapshot.branch == branch && snapshot.generation >= catalog.branches.next_generation;
+    });
 }
 
 // A clone of a snapshot that is later than its shard's checkpoint has its source's contents there. Returns such clones,
@@ -55,16 +55,17 @@ std::set<VolumeId> find_redundant_clones(const Catalog& catalog, std::span<const
 
 }  // namespace
 
-OmittedViews remove_unrestorable_views(Catalog& catalog, std::span<const Generation> shard_generations,
-                                       Catalog later_catalog) {
+OmittedViews remove_unrestorable_views(Catalog& catalog, std::span<const Checkpoint> checkpoints) {
     finish_deletions(catalog);
-    const std::set<VolumeView> retained_views = collect_retained_views(catalog, std::move(later_catalog));
+    std::vector<Generation> shard_generations(checkpoints.size());
+    std::ranges::transform(checkpoints, shard_generations.begin(), get_checkpoint_generation);
     const std::map<VolumeId, Volume> volumes = collect_volumes(catalog);
     OmittedViews omitted;
     edit_snapshots(catalog, [&](Snapshot& snapshot) {
         const auto is_restorable = [&](const SnapshotMember& member) {
-            return snapshot.generation <= shard_generations[volumes.at(member.volume).shard] &&
-                   retained_views.contains({member.branch, snapshot.generation});
+            const ShardId shard = volumes.at(member.volume).shard;
+            return snapshot.generation <= shard_generations[shard] &&
+                   !checkpoints[shard].retained_snapshots.is_snapshot_omitted({member.branch, snapshot.generation});
         };
         if (snapshot.is_active() && std::ranges::all_of(snapshot.members, is_restorable)) return;
         if (snapshot.is_active()) omitted.snapshot_names.push_back(snapshot.name);
@@ -73,8 +74,9 @@ OmittedViews remove_unrestorable_views(Catalog& catalog, std::span<const Generat
     });
     const std::set<VolumeId> redundant_clones = find_redundant_clones(catalog, shard_generations);
     for (const auto& [id, volume] : volumes) {
-        if (volume.is_deleting || (!redundant_clones.contains(id) && retained_views.contains(volume.get_view())))
-            continue;
+        const bool is_freed = is_head_freed(catalog, checkpoints[volume.shard], volume.get_view().branch);
+        if (volume.is_deleting || (!is_freed && !redundant_clones.contains(id))) continue;
+        if (is_freed) omitted.freed_volume_names.push_back(volume.name);
         omitted.volume_names.push_back(volume.name);
         purge_volume(catalog, id);
     }

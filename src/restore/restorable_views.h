@@ -3,17 +3,18 @@
 #pragma once
 
 #include "controller/catalog.h"
+#include "format/root.h"
 
 namespace vdarray {
 
 struct OmittedViews {
     std::vector<std::string> snapshot_names;
     std::vector<std::string> volume_names;
+    // Those of `volume_names` whose blocks a shard has freed after a deletion or rollback that the catalog predates.
+    std::vector<std::string> freed_volume_names;
 };
 
-// `shard_generations` has the generation of each shard's checkpoint. `later_catalog` was read after those, and is newer
-// than `catalog` only if the array is running.
-OmittedViews remove_unrestorable_views(Catalog& catalog, std::span<const Generation> shard_generations,
-                                       Catalog later_catalog);
+// `checkpoints` is indexed by shard.
+OmittedViews remove_unrestorable_views(Catalog& catalog, std::span<const Checkpoint> checkpoints);
 
 }  // namespace vdarray

@@ -73,6 +73,7 @@ public:
             CO_RETURN_IF_ERROR(co_await find_extended_sizes());
         add_volumes_below(result_.root.lineage.lost_map_volume_limit, result_.unreadable_volumes);
         for (const RunPointer& run : runs_) {
+            result_.has_plaintext |= run->plaintext_segment_count > 0;
             for (const VolumeUsage& usage : run->footer.volumes) {
                 if (usage.volume >= catalog_.next_volume_id) result_.unknown_volumes.insert(usage.volume);
             }
@@ -357,14 +358,34 @@ void reconcile_with_catalog(RestorePoint& point) {
 }
 
 void omit_unrestorable_views(RestorePoint& point) {
-    std::vector<Generation> generations;
-    generations.reserve(point.shards.size());
+    std::vector<Checkpoint> checkpoints;
+    checkpoints.reserve(point.shards.size());
     for (const InspectedShard& shard : point.shards) {
+        checkpoints.push_back(shard.root.checkpoint);
         // Every read of a shard without a root fails, so its snapshots are kept for their members in other shards.
-        generations.push_back(shard.is_root_lost ? point.catalog.branches.next_generation
-                                                 : get_checkpoint_generation(shard.root.checkpoint));
+        if (shard.is_root_lost) set_checkpoint_generation(checkpoints.back(), point.catalog.branches.next_generation);
     }
-    point.omitted_views = remove_unrestorable_views(point.catalog, generations, point.catalog);
+    point.omitted_views = remove_unrestorable_views(point.catalog, checkpoints);
+    if (point.omitted_views.freed_volume_names.empty()) return;
+    point.omission.Update(make_error(
+        StatusCode::kDataLoss,
+        "the copy of the catalog predates the deletion or rollback of these volumes, which cannot be restored: {}",
+        fmt::join(point.omitted_views.freed_volume_names, ", ")));
+}
+
+// The shards can be earlier or later than the catalog.
+void reconcile_encryption(RestorePoint& point) {
+    EncryptionState& state = point.catalog.encryption;
+    for (const InspectedShard& shard : point.shards) {
+        if (shard.has_plaintext) state.plaintext_stage = PlaintextStage::kInSegments;
+        const DataKeyNumber number = shard.root.checkpoint.highest_data_key;
+        if (number <= state.data_key_count) continue;
+        state.last_skipped_data_key = std::max(state.last_skipped_data_key, number);
+        point.omission.Update(make_error(StatusCode::kDataLoss,
+                                         "shard {} uses data key {}, and the copy of the catalog predates that key, so "
+                                         "blocks written since then are unreadable",
+                                         shard.root.shard, number));
+    }
 }
 
 void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog) {
@@ -530,6 +551,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         CO_RETURN_IF_ERROR(shards.status());
         point->shards = *std::move(shards);
         if (!point->instant_ms) reconcile_with_catalog(*point);
+        reconcile_encryption(*point);
         omit_unrestorable_views(*point);
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;

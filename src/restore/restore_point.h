@@ -15,6 +15,7 @@ struct InspectedShard {
     Root root;
     bool is_root_copy_absent = false;  // `root` is that of a manifest or a hold instead.
     bool is_root_lost = false;         // `root` is a placeholder, and every volume is unreadable.
+    bool has_plaintext = false;
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
     std::set<VolumeId> unknown_volumes;           // They have data, and the catalog is too old to list them.

@@ -200,7 +200,7 @@ Task<> Compactor::merge_tier(RunList runs) {
     {
         const Manifest::JobPin pin(manifest_);
         output = co_await jobs_.run_job([runs](const JobContext& context) { return merge_runs(context, runs); },
-                                        pin.get_size());
+                                        pin.get_size(), manifest_.get_pruning_tree());
     }
     const Status status = output.ok() ? install_output(runs, *std::move(output)) : output.status();
     if (status.ok()) co_return;
@@ -264,7 +264,7 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
             [input, unreadable_run](const JobContext& context) {
                 return run_collection_step(context, input, unreadable_run.get());
             },
-            pin.get_size());
+            pin.get_size(), manifest_.get_pruning_tree());
     }
     newest_collected_run_ = nullptr;
     pass_end_time_ = get_time();

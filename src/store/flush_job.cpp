@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kEntriesPerStep = 256;
 constexpr size_t kMinCompressionSampleSize = 16 * kBlockSize;
 
-// Returns the entries with the keys of the block map. Omits the branches that have been removed.
+// Returns the entries with the keys of the block map. Omits the branches that have been removed or dropped.
 EntryList collect_family_entries(const Memtable& memtable, const VersionTree& tree) {
     KeyRange keys = kAllKeys;
     std::vector<EntryList> lists;
@@ -26,7 +26,7 @@ EntryList collect_family_entries(const Memtable& memtable, const VersionTree& tr
         EntryList entries = clip_entries(lists.front(), {make_block_key(branch, 0), kAllKeys.end});
         lists.front().resize(lists.front().size() - entries.size());
         const std::optional<VersionFilter> filter = tree.make_filter({branch});
-        if (!filter) continue;
+        if (!filter || memtable.get_dropped_families().contains(filter->get_family())) continue;
         for (MapEntry& entry : entries) entry.keys = entry.keys.replace_prefix(branch, filter->get_family());
         lists.push_back(std::move(entries));
     }

@@ -90,9 +90,11 @@ Task<> Flusher::run_flush(Flush& flush) {
         co_await buffer_.get_change_condition().wait();
     }
     FlushInput input{flush.memtable, co_await read_earlier_blocks(*flush.memtable)};
+    std::shared_ptr<const VersionTree> tree = manifest_.get_pruning_tree(flush.memtable->get_last_sequence());
+    if (!tree->can_resolve_view({flush.memtable->get_highest_branch()})) tree = jobs_.get_version_tree();
     flush.output = co_await jobs_.run_job(
         [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); },
-        flush.pin->get_size());
+        flush.pin->get_size(), std::move(tree));
     --running_count_;
     buffer_.finish_flush(*flush.memtable);
     flush_finished_.notify_all();

@@ -30,16 +30,22 @@ public:
 
     // Runs the task that `job(const JobContext&)` returns. `job` must own its inputs, and outlives the task.
     template <typename Job>
-    auto run_job(Job job, std::shared_ptr<JobSize> size = nullptr) {
-        return run_job_on(select_thread(), std::move(job), std::move(size));
+    auto run_job(Job job) {
+        return run_job_on(select_thread(), std::move(job));
+    }
+    // `job` prunes by `tree`, which can be outdated.
+    template <typename Job>
+    auto run_job(Job job, std::shared_ptr<JobSize> size, std::shared_ptr<const VersionTree> tree) {
+        return run_job_on(select_thread(), std::move(job), std::move(size), std::move(tree));
     }
     // Uses thread `index` modulo the number of threads.
     template <typename Job>
-    auto run_job_on(size_t index, Job job, std::shared_ptr<JobSize> size = nullptr) {
+    auto run_job_on(size_t index, Job job, std::shared_ptr<JobSize> size = nullptr,
+                    std::shared_ptr<const VersionTree> tree = nullptr) {
         index %= threads_.size();
         JobContext context = contexts_[index];
         context.size = std::move(size);
-        context.version_tree = version_tree_;
+        context.version_tree = tree ? std::move(tree) : version_tree_;
         return run_task_on(*threads_[index].tasks,
                            [job = std::move(job), context = std::move(context)] { return job(context); });
     }

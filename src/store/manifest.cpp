@@ -320,7 +320,7 @@ Task<> Manifest::commit_checkpoints() {
 }
 
 void Manifest::capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) {
-    captures_.emplace(sequence, std::move(on_capture));
+    captures_.emplace(sequence, Capture{std::move(on_capture), jobs_.get_version_tree()});
     complete_captures();
 }
 
@@ -328,11 +328,16 @@ bool Manifest::is_capture_pending(Sequence sequence) const {
     return captures_.contains(sequence) && is_rule_enabled(Rule::kFlushExactlyToMarker);
 }
 
+std::shared_ptr<const VersionTree> Manifest::get_pruning_tree(Sequence sequence) const {
+    const auto capture = captures_.lower_bound(sequence);
+    return capture == captures_.end() ? jobs_.get_version_tree() : capture->second.version_tree;
+}
+
 void Manifest::complete_captures() {
     if (!committed_runs_ && !has_open_failed_) return;
     while (!captures_.empty() && captures_.begin()->first <= committed_checkpoint_.flushed_sequence) {
         auto capture = captures_.extract(captures_.begin());
-        capture.mapped()({committed_checkpoint_, std::bind_front(list_segment_ids, committed_runs_)});
+        capture.mapped().on_capture({committed_checkpoint_, std::bind_front(list_segment_ids, committed_runs_)});
     }
 }
 

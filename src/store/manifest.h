@@ -85,6 +85,9 @@ public:
     // Calls `on_capture` once the committed checkpoint ends at `sequence`. No commit may skip a pending capture.
     void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture);
     bool is_capture_pending(Sequence sequence) const;
+    // Returns the tree by which the records up to `sequence` may be pruned. A pending capture needs the datasets that
+    // existed when it was requested.
+    std::shared_ptr<const VersionTree> get_pruning_tree(Sequence sequence = 0) const;
 
     // The remaining methods require is_open().
     std::shared_ptr<const RunList> get_runs() const { return runs_; }
@@ -110,6 +113,11 @@ public:
     Future<> wait_for_commit() { return committed_.wait(); }
 
 private:
+    struct Capture {
+        Callback<CapturedCheckpoint> on_capture;
+        std::shared_ptr<const VersionTree> version_tree;
+    };
+
     Task<> open_runs(Bytes encoded_state);
     // Appends the runs up to the first that fails to `runs`. Gives kDeadlineExceeded if that one timed out.
     Task<Status> load_footers(std::span<const RunReference> references, Duration timeout, RunList& runs);
@@ -137,7 +145,7 @@ private:
     std::shared_ptr<const RunList> committed_runs_;
     SegmentId committed_floor_;
     Checkpoint committed_checkpoint_;
-    std::multimap<Sequence, Callback<CapturedCheckpoint>> captures_;
+    std::multimap<Sequence, Capture> captures_;
     std::function<void(const Run&)> flush_observer_;
     Condition changed_;
     Condition commit_requested_;

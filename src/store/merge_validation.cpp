@@ -27,7 +27,7 @@ Status validate_block_counts(const RunList& inputs, const MergeOutput& output) {
     const RunPointer& merged_run = output.merged_run;
     for (const auto& [volume, min_count] : compute_min_block_counts(inputs)) {
         const uint64_t count = merged_run ? find_volume_usage(merged_run->footer.volumes, volume).block_count : 0;
-        const auto pruned = output.pruned_block_counts.find(volume);
+        const auto pruned = output.pruned_block_counts.find(FamilyId{volume});
         const uint64_t pruned_count = pruned == output.pruned_block_counts.end() ? 0 : pruned->second;
         if (count + pruned_count >= min_count) continue;
         return make_error(StatusCode::kInternal, "the output has block_count={} of volume={}, expected at least {}",

@@ -185,7 +185,7 @@ RunPointer RunWriter::suspend_run(std::optional<PassProgress> progress) {
 
 RunPointer RunWriter::seal_run() {
     if (footer_.partitions.empty()) return nullptr;
-    for (VolumeUsage& usage : footer_.volumes) usage.is_dropped = dropped_families_.contains(usage.volume);
+    for (VolumeUsage& usage : footer_.volumes) usage.is_dropped = dropped_families_.contains(usage.get_family());
     std::vector<ChunkAddress> footer_chunks;
     const RunReference reference = write_footer(footer_chunks);
     packer_.seal_segment();

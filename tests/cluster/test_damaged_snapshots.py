@@ -1,4 +1,4 @@
-"""A forced takeover from old log devices must not let a snapshot return other data than it was taken with."""
+"""No forced takeover or restore may let a snapshot return other data than it was taken with."""
 
 import os
 import shutil
@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE
+from recovery import get_restore_error, list_objects, replace_nodes, run_restore, start_filled_cluster, write_volumes
 
 SETTINGS = {"log.device_size": "32MiB", "store.flush_age": "1h"}
 
@@ -88,3 +89,32 @@ def test_deleted_snapshot_that_an_older_catalog_lists_is_damaged(make_cluster):
     force_copied_log_devices(cluster, DRIVES[:7])
     assert_snapshot_damaged(cluster, f"{volume}@deleted")
     assert cluster.read_volume(f"{volume}@whole", MIB) == whole_data
+
+
+def stop_with_earlier_catalog(cluster, array_id, change_array):
+    """Leaves the bucket with the shards' newest roots, and a catalog from before change_array()."""
+    cluster.run_cli("array", "hold", "earlier")
+    change_array()
+    for hold_name in ["first", "second"]:
+        write_volumes(cluster, waits_for_flush=False)
+        cluster.run_cli("array", "hold", hold_name)
+        cluster.run_cli("array", "release", hold_name)
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/roots/ffff/") + list_objects(cluster, f"{array_id}/points/"):
+        path.unlink()
+    return replace_nodes(cluster)
+
+
+def test_restore_omits_a_snapshot_that_was_deleted_after_its_catalog(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    for name in ["deleted", "kept"]:
+        cluster.run_cli("snapshot", "create", name, "--all")
+    stop_with_earlier_catalog(cluster, array_id, lambda: cluster.run_cli("snapshot", "delete", "deleted"))
+    assert run_restore(cluster, "--newest-shards")["omitted_snapshots"] == ["deleted"]
+
+
+def test_restore_refuses_a_catalog_that_lacks_a_data_key(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.key_path.write_text(f"{cluster.key_path.read_text()}\n{os.urandom(32).hex()}\n")
+    stop_with_earlier_catalog(cluster, array_id, lambda: cluster.run_cli("array", "rotate-key"))
+    assert "uses data key 2" in get_restore_error(cluster, "--newest-shards")

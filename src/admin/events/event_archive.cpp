@@ -1,7 +1,7 @@
 #include "admin/events/event_archive.h"
 
 #include "controller/event_log_edits.h"
-#include "format/checked_object.h"
+#include "format/mirrored_object.h"
 #include "io/retry.h"
 #include "segment/restore_source.h"
 
@@ -47,9 +47,9 @@ Task<> EventArchive::run_uploads() {
 
 Task<Status> EventArchive::upload_next_batch(CatalogSnapshot catalog) {
     const uint64_t batch_number = catalog->event_log.archived_batch_count;
-    CO_RETURN_IF_ERROR(
-        co_await runtime_.object_store.put_object(get_batch_key(catalog->array_id, batch_number),
-                                                  encode_checked_object(catalog->event_log.sealed_batches.front())));
+    CO_RETURN_IF_ERROR(co_await runtime_.object_store.put_object(
+        get_batch_key(catalog->array_id, batch_number),
+        encode_mirrored_object(encode(catalog->event_log.sealed_batches.front()))));
     const CatalogUpdate update = [batch_number](Catalog& updated) {
         mark_batch_archived(updated.event_log, batch_number);
         return Status();
@@ -99,7 +99,7 @@ Task<Result<EventArchive::Batch>> EventArchive::read_batch(CatalogSnapshot catal
     const std::string key = get_batch_key(catalog->array_id, batch_number);
     if (absl::IsNotFound(object->status())) co_return make_error(StatusCode::kDataLoss, "object {} is missing", key);
     CO_RETURN_IF_ERROR(object->status());
-    auto events = decode_checked_object<std::vector<ArrayEvent>>(key, **object);
+    auto events = decode_mirrored_object<std::vector<ArrayEvent>>(key, **object);
     if (!events.ok()) co_return absl::DataLossError(events.status().message());
     const Batch batch = cached_batches_[batch_number] = std::make_shared<std::vector<ArrayEvent>>(*std::move(events));
     if (cached_batches_.size() > kMaxCachedBatchCount) cached_batches_.erase(cached_batches_.begin());

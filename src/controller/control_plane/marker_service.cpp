@@ -92,6 +92,8 @@ Task<bool> MarkerService::complete_manifest(CollectedRestorePoint& point) const 
     if (!reports) co_return false;
     for (MarkerReport& report : *reports) {
         Root& root = manifest.shard_roots.emplace_back(std::move(report.root).value_or(Root()));
+        // The key was rotated between the marker and its flush.
+        if (root.checkpoint.highest_data_key > point.catalog->encryption.data_key_count) co_return false;
         root.checkpoint.restore_point_ms = manifest.time_ms;
         point.is_partial |= report.is_partial;
     }

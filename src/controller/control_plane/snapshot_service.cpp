@@ -204,7 +204,7 @@ void expire_snapshots(Catalog& catalog, const StatusCollector& collector, Contro
     const std::set<VolumeView> members = find_expired_snapshots(catalog, collect_attachment_ids(collector), time_ms);
     if (members.empty()) return;
     const auto [branch, generation] = *members.begin();
-    const ArrayEvent event{.id = uint64_t{generation} << 32 | branch,  // Each member expires once.
+    const ArrayEvent event{.id = uint64_t{generation} << 32 | to_number(branch),  // Each member expires once.
                            .time_ms = time_ms,
                            .last_time_ms = time_ms,
                            .kind = EventKind::kExpiry,

@@ -1,6 +1,7 @@
 #include "controller/data_path/shard_holds.h"
 
 #include "common/mutation.h"
+#include "controller/lost_map.h"
 #include "io/object_listing.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
@@ -75,9 +76,11 @@ ShardHolds::ShardHolds(const Options& options)
 // An owner starts with a catalog that is at least as new as that of its predecessor.
 void ShardHolds::apply_catalog(const Catalog& catalog) {
     version_tree_ = catalog.version_tree;
-    has_volume_with_lost_map_ = std::any_of(
-        catalog.volumes.begin(), catalog.volumes.lower_bound(address_.lineage.lost_map_volume_limit),
-        [&](const auto& entry) { return entry.second.shard == address_.shard && !entry.second.is_deleting; });
+    has_volume_with_lost_map_ = std::ranges::any_of(catalog.volumes, [&](const auto& entry) {
+        const Volume& volume = entry.second;
+        return volume.shard == address_.shard && !volume.is_deleting &&
+               has_lost_map(*version_tree_, volume, address_.lineage.lost_map_volume_limit);
+    });
     const auto is_released = [&](const auto& entry) { return !catalog.holds.contains(entry.first); };
     for (const auto& entry : entries_) {
         if (is_released(entry)) options_.log.remove_held_root(entry.first);
@@ -154,7 +157,8 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
     const ShardRedundancy redundancy = options_.store.get_status().redundancy;
     // Collection soon releases a lost segment that no volume uses.
     const bool has_lost_data =
-        !redundancy.is_scanning_map && (redundancy.may_affect_all_volumes || !redundancy.unreadable_volumes.empty());
+        !redundancy.is_scanning_map && (redundancy.may_affect_all_volumes || !redundancy.unreadable_volumes.empty() ||
+                                        !redundancy.unreadable_snapshots.empty());
     Result<std::vector<ListedSegment>> segments = co_await options_.reader.read_segments(root.checkpoint.state);
     bool is_partial = has_lost_data && is_damage(segments.status());
     if (is_partial) segments = co_await options_.reader.read_segments(root.checkpoint.state, /*omits_lost_runs=*/true);

@@ -86,6 +86,7 @@ void ShardMarkers::order_marker(const MarkerRequest& request, Sequence appended_
     if (request.hold_id == kNoHold && markers_.contains(kNoHold) && markers_.at(kNoHold)->id.view != request.id.view)
         inherited_checkpoint_ = options_.log.get_root().reported_checkpoint;
     markers_[request.hold_id] = std::make_unique<Marker>(options_.reader.runtime.executor, request.id);
+    markers_[request.hold_id]->catalog = options_.catalog;
     options_.gate.close(appended_sequence, request.gate_timeout);
     options_.store.capture_checkpoint(
         appended_sequence, std::bind_front(&ShardMarkers::record_capture, this, request.hold_id, request.id));
@@ -103,6 +104,9 @@ void ShardMarkers::record_capture(HoldId hold_id, RestorePointId id, CapturedChe
                    .view = root.view,
                    .checkpoint = std::move(capture.checkpoint),
                    .lineage = root.lineage};
+    marker.root->checkpoint.highest_data_key = root.checkpoint.highest_data_key;
+    marker.root->checkpoint.retained_snapshots = root.checkpoint.retained_snapshots;
+    marker.catalog.reset();
     marker.max_segment_id = get_max_segment_id(*marker.root);
     marker.captured.notify_all();
     marker.tasks.spawn(list_segments(marker, std::move(capture)));
@@ -141,6 +145,14 @@ void ShardMarkers::apply_catalog(const Catalog& catalog) {
         return entry.first != kNoHold && !catalog.is_hold_pending(entry.first);
     };
     if (std::erase_if(markers_, is_finished) > 0) options_.store.retry_retained_deletions();
+}
+
+const Catalog& ShardMarkers::get_retained_catalog() const {
+    const Catalog* catalog = options_.catalog.get();
+    for (const auto& [hold_id, marker] : markers_) {
+        if (marker->catalog && marker->catalog->version < catalog->version) catalog = marker->catalog.get();
+    }
+    return *catalog;
 }
 
 Task<> ShardMarkers::find_restore_points() {

@@ -19,6 +19,7 @@ public:
         Store& store;
         MarkerGate& gate;
         ShardHolds& holds;
+        const std::shared_ptr<const Catalog>& catalog;
     };
 
     explicit ShardMarkers(const Options& options);
@@ -26,6 +27,8 @@ public:
     MarkerReport serve_request(const MarkerRequest& request, Sequence appended_sequence);
     // Drops the markers of holds that are no longer pending. Must precede ShardHolds::apply_catalog.
     void apply_catalog(const Catalog& catalog);
+    // Returns the catalog whose datasets the next checkpoint retains: that of the oldest uncaptured marker, if any.
+    const Catalog& get_retained_catalog() const;
     // Precedes each deletion of segments.
     Task<> find_restore_points();
     bool is_segment_retained(const SegmentId& segment) const;
@@ -37,7 +40,8 @@ private:
         bool contains_segment(const SegmentId& segment) const;
 
         const RestorePointId id;
-        std::optional<Root> root;  // With the checkpoint at the marker, once that is committed.
+        std::shared_ptr<const Catalog> catalog;  // When the marker was ordered. Null once `root` is set.
+        std::optional<Root> root;                // With the checkpoint at the marker, once that is committed.
         SegmentId max_segment_id;
         // Ascending. While it is absent, every segment up to `max_segment_id` is retained.
         std::optional<std::vector<SegmentId>> segment_ids;

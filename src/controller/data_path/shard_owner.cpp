@@ -121,7 +121,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     stored_roots_.emplace(options.runtime, address,
                           options.background_threads[root.shard % options.background_threads.size()]);
     holds_.emplace(ShardHolds::Options{*stored_roots_, log_, *store_, catalog_->shard_count});
-    markers_.emplace(ShardMarkers::Options{*stored_roots_, log_, *store_, marker_gate_, *holds_});
+    markers_.emplace(ShardMarkers::Options{*stored_roots_, log_, *store_, marker_gate_, *holds_, catalog_});
     // A takeover from old log devices can have lost markers. New writes would then belong to existing snapshots.
     if (const Generation flushed = get_checkpoint_generation(root.checkpoint);
         flushed + 1 < catalog_->branches.next_generation) {
@@ -476,7 +476,8 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
     checkpoint.highest_data_key = cipher_.get_active_key_number();
     const size_t used_size =
         encode(checkpoint).size() + encode(applied_pieces.get_entries()).size() + kReservedRootSize;
-    datasets_.describe_checkpoint(checkpoint, *catalog_, kMaxDataRootSize - std::min(kMaxDataRootSize, used_size));
+    datasets_.describe_checkpoint(checkpoint, markers_->get_retained_catalog(),
+                                  kMaxDataRootSize - std::min(kMaxDataRootSize, used_size));
     co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces.get_entries());
 }
 

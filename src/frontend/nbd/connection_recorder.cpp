@@ -6,7 +6,7 @@ namespace vdarray::nbd {
 namespace {
 
 NbdSession make_session(const Export& target) {
-    const BranchId branch = target.view.branch == target.volume ? 0 : target.view.branch;
+    const BranchId branch = target.view.branch == BranchId{target.volume} ? kNoBranch : target.view.branch;
     return {target.host.address, target.host.name_hint, target.volume, target.catalog_version, branch};
 }
 

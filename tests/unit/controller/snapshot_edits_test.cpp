@@ -1,7 +1,9 @@
 #include "controller/snapshot_edits.h"
 
+#include "controller/data_path/shard_datasets.h"
 #include "io/random.h"
 #include "restore/restorable_views.h"
+#include "store/manifest.h"
 #include "unit/controller/snapshot_fixture.h"
 
 namespace vdarray {
@@ -115,6 +117,21 @@ TEST_F(SnapshotEditsTest, TableWithAWrongSizeIsMalformed) {
     EXPECT_TRUE(decode<SnapshotTable>(bytes)->is_malformed());
 }
 
+std::vector<Checkpoint> make_checkpoints(Catalog catalog, const std::vector<Generation>& generations) {
+    remove_volumes(catalog, list_removable_volumes(catalog));
+    remove_snapshot_members(catalog, list_deleted_snapshot_members(catalog));
+    catalog.version_tree = make_version_tree(catalog);
+    std::vector<Checkpoint> checkpoints;
+    for (const Generation generation : generations) {
+        Root root{.shard = static_cast<ShardId>(checkpoints.size()),
+                  .checkpoint = {.catalog_version = catalog.version}};
+        set_checkpoint_generation(root.checkpoint, generation);
+        ShardDatasets(root, catalog).describe_checkpoint(root.checkpoint, catalog, kKiB);
+        checkpoints.push_back(root.checkpoint);
+    }
+    return checkpoints;
+}
+
 TEST_F(SnapshotEditsTest, RestoreOmitsAWholeSnapshotIfOneShardLacksItsMarker) {
     take_snapshot("old");
     take_snapshot("new");
@@ -122,7 +139,7 @@ TEST_F(SnapshotEditsTest, RestoreOmitsAWholeSnapshotIfOneShardLacksItsMarker) {
     ASSERT_EQ(clone_snapshot(catalog, "data@new", "data-copy"), Status());
     ASSERT_EQ(clone_snapshot(catalog, "wal@new", "wal-copy"), Status());
     ASSERT_EQ(request_snapshot(catalog, "pending", {kData}, kTimeMs), Status());
-    const OmittedViews omitted = remove_unrestorable_views(catalog, std::array<Generation, 2>{3, 1}, catalog);
+    const OmittedViews omitted = remove_unrestorable_views(catalog, make_checkpoints(catalog, {3, 1}));
     EXPECT_THAT(omitted.snapshot_names, ElementsAre("new"));
     EXPECT_THAT(omitted.volume_names, ElementsAre("wal-copy"));
     EXPECT_THAT(list_snapshots(), ElementsAre("data@old", "wal@old"));
@@ -137,7 +154,7 @@ TEST_F(SnapshotEditsTest, RestoreKeepsALateCloneWhoseSourceIsPurged) {
     take_snapshot("late");
     ASSERT_EQ(clone_snapshot(catalog, "data@late", "successor"), Status());
     purge_volume(catalog, kData);
-    EXPECT_THAT(remove_unrestorable_views(catalog, std::array<Generation, 2>{1, 1}, catalog).volume_names, IsEmpty());
+    EXPECT_THAT(remove_unrestorable_views(catalog, make_checkpoints(catalog, {1, 1})).volume_names, IsEmpty());
     EXPECT_NE(catalog.find_volume("successor"), nullptr);
 }
 
@@ -146,11 +163,11 @@ TEST_F(SnapshotEditsTest, RestoreOmitsWhatARunningSourceHasDeletedMeanwhile) {
     take_snapshot("kept");
     ASSERT_EQ(clone_snapshot(catalog, "data@kept", "copy"), Status());
     Catalog later = catalog;
+    ++later.version;
     ASSERT_EQ(delete_snapshot(later, "wal@deleted"), Status());
     ASSERT_EQ(roll_back_volumes(later, {"data@kept"}, "undo", kTimeMs), Status());
     purge_volume(later, later.find_volume("copy")->id);
-    EXPECT_THAT(remove_unrestorable_views(catalog, std::array<Generation, 2>{2, 2}, later).volume_names,
-                ElementsAre("copy"));
+    EXPECT_THAT(remove_unrestorable_views(catalog, make_checkpoints(later, {2, 2})).volume_names, ElementsAre("copy"));
     EXPECT_THAT(list_snapshots(), ElementsAre("data@kept", "wal@kept"));
 }
 

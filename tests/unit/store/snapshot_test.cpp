@@ -235,5 +235,33 @@ TEST_F(StoreSnapshotTest, DiscardsThatAddUpToTheAddressRangeDropNothing) {
     expect_range({kBranch}, 0, kBlockCount, 1);
 }
 
+TEST_F(StoreSnapshotTest, CapturedCheckpointHasTheDatasetsThatAreRemovedBeforeItsFlush) {
+    storage.is_object_store_paused = true;
+    write_range(kBranch, 0, 10 * kBlockCount, 1);  // More than the concurrent flushes take.
+    const VolumeView snapshot = catalog->take_snapshot(kBranch);
+    const BranchId clone = catalog->clone_snapshot(snapshot);
+    write_range(clone, 0, kBlockCount, 2);
+    const std::shared_ptr<const VersionTree> tree = harness->get_version_tree();
+    std::optional<Checkpoint> checkpoint;
+    DurableShardState& state = harness->get_durable_state();
+    get_store().capture_checkpoint(state.get_last_sequence(),
+                                   [&](const CapturedCheckpoint& capture) { checkpoint = capture.checkpoint; });
+    catalog->remove_view({clone});
+    storage.is_object_store_paused = false;
+    ASSERT_TRUE(simulation.run_until([&] { return checkpoint.has_value(); }));
+    state.copied_checkpoint = *checkpoint;
+    harness->restore_from_bucket();
+    harness->set_version_tree(tree);
+    expect_range({clone}, 0, kBlockCount, 2);
+}
+
+TEST_F(StoreSnapshotTest, DropFreesTheBlocksOfDatasetsThatTheCatalogStillLists) {
+    write_range(kBranch, 0, kBlockCount, 1);
+    write_range(catalog->clone_snapshot(catalog->take_snapshot(kBranch)), 0, kBlockCount + 1, 2);
+    harness->apply_record(Operation::kDropVolume, kBranch, 0, 0);
+    EXPECT_TRUE(
+        simulation.run_until([this] { return get_usage().unflushed_bytes == 0 && storage.segments.empty(); }, 1min));
+}
+
 }  // namespace
 }  // namespace vdarray
