@@ -15,3 +15,19 @@ measured.
 
 **Tests.** `CatalogEditsTest.FullCatalogRefusesOnlyGrowth`, and
 `tests/reproductions/admin/catalog_fills_within_documented_limits.py`.
+
+## One budget with the event log
+
+The event log was written with 128 KiB reserved in the same space. That put the limit for everything else at 1,916 KiB, below
+what release 0.5 admits: such a catalog could not have stored a new NBD generation.
+
+| Option | Result |
+|---|---|
+| Lower the provisioned limit to 1,792 KiB | Existing catalogs are above it. |
+| A fixed event log of 64 KiB | Halves the changes that a bucket outage allows, on every array. |
+| Let events use all free space | A long outage would take the room for a failover's grants. |
+| **48 KiB, plus half of the unprovisioned space, up to 160 KiB** | Chosen. Sessions keep at least 48 KiB, and 28 KiB remain for deletions. |
+
+A first version let any update grow the catalog by 8 bytes, for counters. Ageing 2,048 deleted volumes adds 2 KiB, so the check
+counts entries instead. If sessions fill the catalog, a change runs and its event waits in memory, since only a change can make room.
+Tests: `EventLogTest.Full*`.

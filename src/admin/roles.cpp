@@ -53,9 +53,9 @@ Status authorize_change(const AdminUser& user, std::string_view route, const Jso
             return is_snapshot_change(route, body) ? Status()
                                                    : make_denial("may only take, delete, grant and revoke snapshots");
         case AdminRole::kFencing:
-            return is_grant_change(route, body, /*is_of_snapshots=*/false)
+            return is_grant_change(route, body, /*is_of_snapshots=*/false) || route == "POST /v1/nbd-sessions/clear"
                        ? Status()
-                       : make_denial("may only grant and revoke volumes");
+                       : make_denial("may only grant and revoke volumes, and clear sessions");
         default:
             return make_denial("is read-only");
     }

@@ -47,10 +47,10 @@ Status check_provisioned_size(const Catalog& catalog, size_t margin) {
 
 // Events accumulate during an outage of the bucket, and leave half of the free space to grants.
 size_t compute_event_log_limit(const Catalog& catalog) {
-    constexpr size_t kTransitionReserve = 16 * kKiB;  // For the revocation and the purge of every volume.
+    const size_t transition_reserve = 2 * catalog.volumes.size();  // For the revocation and the purge of each.
     const size_t size = compute_size_without_events(catalog);
     return std::min({kMaxEventLogSize, kEventLogReserve + subtract_saturating(kMaxProvisionedCatalogSize, size) / 2,
-                     subtract_saturating(kMaxCatalogSize - kTransitionReserve, size)});
+                     subtract_saturating(kMaxCatalogSize - transition_reserve, size)});
 }
 
 Status check_catalog_size(const Catalog& catalog, size_t encoded_size, const Catalog& previous) {

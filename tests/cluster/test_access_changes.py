@@ -122,7 +122,7 @@ def test_an_abandoned_deletion_without_a_base_version_keeps_the_next_volume_of_t
     cluster.run_cli("volume", "delete", "data")
     new_id = cluster.create_volumes("data")[0]["id"]
     for query, expected_status in [("", 428), ("?id=", 400), (f"?id={old_id}", 412), (f"?id={new_id}", 200)]:
-        response = deliver_request(cluster, request.replace(b"/data", f"/data{query}".encode()))
+        response = deliver_request(cluster, re.sub(rb"/data\S*", f"/data{query}".encode(), request))
         assert ("data" in cluster.list_volumes()) == (expected_status != 200)
         assert int(response.split()[1]) == expected_status
 

@@ -15,7 +15,7 @@ GRANT_OPERATIONS = {("POST", "/v1/hosts/absent/grant"), ("POST", "/v1/hosts/abse
 
 @pytest.mark.parametrize("role, expected_operations", [
     ("snapshots", GRANT_OPERATIONS | {("POST", "/v1/snapshots"), ("DELETE", "/v1/snapshots/absent")}),
-    ("fencing", GRANT_OPERATIONS),
+    ("fencing", GRANT_OPERATIONS | {("POST", "/v1/nbd-sessions/clear")}),
 ])
 def test_role_permits_only_its_operations(shared_cluster, role, expected_operations):
     token = create_token(shared_cluster, role, "--role", role)

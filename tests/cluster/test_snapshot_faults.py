@@ -77,7 +77,7 @@ def test_restore_has_every_snapshot_that_reached_the_bucket_and_no_other(make_cl
                             "the removal of a snapshot shows that the catalog is in the bucket")
     cluster.kill_nodes(*CONTROLLERS)
 
-    report = run_restore(replace_nodes(cluster))
+    report = run_restore(replace_nodes(cluster), "--newest-shards")
     assert (report["omitted_snapshots"], report["omitted_volumes"]) == (["late"], ["late-clone"])
     cluster.start().run_cli("volume", "undelete", deleted)
     assert list_snapshot_names(cluster) == ["first", undo_name.partition("@")[2]]

@@ -92,6 +92,9 @@ def test_rollback_needs_force_while_attached_and_can_be_undone(shared_cluster):
         result = shared_cluster.run_json("volume", "rollback", "data@good", "wal@good", "--force")
         with pytest.raises(nbd.Error):
             handle.pwrite(bytes(4 * KIB), 0)
+    with pytest.raises(nbd.Error, match="policy"):
+        shared_cluster.write_volume("wal", bytes(4 * KIB))
+    shared_cluster.run_cli("host", "clear-sessions", "127.0.0.1", "wal")
     assert read_volumes(shared_cluster, old_contents) == old_contents
     assert shared_cluster.list_volumes()["data"]["size_bytes"] == SIZE
 

@@ -103,9 +103,10 @@ def test_rename_keeps_connections_and_a_reconnecting_client_is_refused_the_new_v
         shared_cluster.run_cli("volume", "rename", "reused", "renamed")
         (successor,) = shared_cluster.create_volumes("reused")
         handle.pwrite(data, 0)
+        for export_name in ("reused", "reused%3Fclient=db&generation=2"):
+            with pytest.raises(nbd.Error, match="policy"):
+                shared_cluster.read_volume(export_name, 4 * KIB, controller=1)
     assert shared_cluster.read_volume("renamed", 4 * KIB) == data
-    with pytest.raises(nbd.Error, match="policy"):
-        shared_cluster.read_volume("reused%3Fclient=db&generation=2", 4 * KIB, controller=1)
     assert not any(shared_cluster.read_volume(f"reused%3Fclient=db&generation=2&id={successor['id']}", 4 * KIB))
 
 

@@ -139,7 +139,8 @@ function showChartDetail(history, time, description) {
 
 function refreshHistory() {
   const getSettings = () => [getElement("period").value, getElement("show-requests").checked, zoomQuery];
-  const [seconds, shouldShowRequests] = getSettings();
+  const settings = getSettings();
+  const [seconds, shouldShowRequests] = settings;
   const eventPath = `v1/events?count=200&seconds=${seconds}`;
   return refreshDetail("History and events", async () => {
     const [history, zoomedHistory, arrayEvents, stallEvents, allEvents] = await Promise.all([
@@ -149,7 +150,7 @@ function refreshHistory() {
       fetchJson(`v1/events?count=200&kind=stall&seconds=${Number(seconds) + MAX_STALL_SECONDS}`),
       shouldShowRequests ? fetchJson(eventPath) : null,
     ]);
-    if (String(getSettings()) !== String([seconds, shouldShowRequests])) return;
+    if (String(getSettings()) !== String(settings)) return;
     const stalls = listStalls(stallEvents.events, Date.parse(history.end_time));
     lastStall = stalls[0];
     renderStallBanner();
