@@ -65,7 +65,7 @@ class FaultyArray:
         self.run_cli("cluster", "start-node", OBJECT_STORE)
         for drive in DRIVE_GROUPS[0] + DRIVE_GROUPS[1]:
             self.run_cli("cluster", "start-node", drive, "--wipe")
-        self.run_cli("array", "restore", "--hold", name, uses_config=True)
+        self.run_cli("array", "restore", "--hold", name, "--replace-source", uses_config=True)
         for controller in CONTROLLERS:
             self.run_cli("cluster", "start-node", controller)
         self.wait_until_healthy()
