@@ -44,6 +44,7 @@ constexpr double kRelocationOvercommit = 2;
 constexpr double kMaxOvercommitFraction = 0.025;
 // The drives hold that overflow in memory (OverflowStrips), so it must not grow with the pool.
 constexpr double kMaxOverflowBytes = 1 * kGiB;
+constexpr double kMaxEnlargedPassBytes = kMaxOverflowBytes / 8;  // See admit_pass().
 constexpr double kMaxRelocationShare = 0.45;     // Flush takes up to half of the free space at the same time.
 constexpr double kMaxGarbagePerLiveByte = 1.25;  // However much space there is.
 
@@ -129,14 +130,12 @@ uint64_t get_mean_block_size(const ShardSummary& shard) {
 
 // If the budget of `plan` is too small to reclaim `garbage_bytes`, the pass instead starts with a sufficient one, but
 // with a probability that keeps the expected total of all shards. Otherwise passes would shrink when space is scarce.
-std::optional<CollectionPlan> admit_pass(const CollectionInput& input, CollectionPlan plan, double share,
-                                         double garbage_bytes) {
+std::optional<CollectionPlan> admit_pass(const CollectionInput& input, CollectionPlan plan, double garbage_bytes) {
     const double free_bytes = get_free_bytes(input.pool);
     const double live_fraction = get_live_fraction(input.pool);
     const double survivors_per_garbage_byte = live_fraction * live_fraction / (1 - live_fraction);  // A fit.
     const double required_bytes =
-        std::min({survivors_per_garbage_byte * garbage_bytes, kMaxRelocationShare * free_bytes,
-                  share * (free_bytes + kMaxOverflowBytes)});
+        std::min({survivors_per_garbage_byte * garbage_bytes, kMaxRelocationShare * free_bytes, kMaxEnlargedPassBytes});
     if (input.start_draw * required_bytes > plan.max_relocated_bytes) return std::nullopt;
     plan.max_relocated_bytes = std::max<uint64_t>(plan.max_relocated_bytes, required_bytes);
     return plan;
@@ -233,7 +232,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     if (garbage_bytes > plan.garbage_allowance + (kMaxJitterFactor - 1 + jitter) * pass_garbage_bytes &&
         is_gain(shard.upper_stored_bytes + history.reclaimable_bytes, kMinUrgentGain)) {
         return admit_pass(
-            input, plan, share,
+            input, plan,
             std::min<double>(garbage_bytes - plan.garbage_allowance, kMaxJitterFactor * pass_garbage_bytes));
     }
     const uint64_t excess_block_count = count_excess_upper_blocks(shard, kBlockSize);

@@ -29,7 +29,7 @@ def damaged_array(make_cluster):
 
 def test_deleting_the_volumes_of_a_lost_footer_frees_their_space(damaged_array):
     cluster = damaged_array[0].start()
-    cluster.run_cli("volume", "delete", "ledger")
+    cluster.run_cli("volume", "delete", "ledger", "--purge")
     cluster.wait_for_status(lambda status: status["capacity"]["used_bytes"] < MIB, "the space is free", timeout=15)
     cluster.wait_until_healthy()
 

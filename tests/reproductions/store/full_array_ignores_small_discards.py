@@ -35,8 +35,8 @@ def detect_fault():
     field.wait_until_flushed()
     describe_usage("filled")
 
-    # A block takes about 4,107 bytes with its checksum and map entry.
-    first_end, second_end = (int(fraction * POOL_CAPACITY / 4107) * BLOCK_SIZE for fraction in (0.852, 0.844))
+    # A block takes about 4,139 bytes with its encryption, checksum and map entry.
+    first_end, second_end = (int(fraction * POOL_CAPACITY / 4139) * BLOCK_SIZE for fraction in (0.852, 0.844))
     if "--control" in sys.argv:
         first_end = second_end
     store_support.discard_ranges(handle, [(first_end, POOL_CAPACITY - first_end)])

@@ -39,7 +39,8 @@ def intercept_request(method, target):
 
 
 def detect_fault():
-    start_array(f"object_store.endpoint={start_proxy(intercept_request)}")
+    # A small drive group gets no preference, so both receive segments.
+    start_array("drive.data_capacity=64MiB", f"object_store.endpoint={start_proxy(intercept_request)}")
     run_cli("volume", "create", VOLUMES[0], "--size", "1G")
     handle, data = open_volume(VOLUMES[0]), os.urandom(MIB)
     for index in range(RANGE_COUNT):

@@ -31,7 +31,8 @@ def intercept_request(method, target):
 
 
 def detect_fault():
-    field.start_array()
+    # A small drive group gets no preference, so both receive segments.
+    field.start_array("drive.data_capacity=64MiB")
     field.run_cli("cluster", "down")
     field.start_array(f"object_store.endpoint={field.start_proxy(intercept_request)}")
     field.run_cli("volume", "create", "ledger", "--size", "1GiB")
