@@ -45,6 +45,11 @@ TEST(FullCatalogTest, RefusesGrowthAndAcceptsDeletionsThatFirstTakeSpace) {
         EXPECT_TRUE(try_update_catalog(script, [](Catalog& catalog) { return delete_snapshot(catalog, "wal@s"); }));
         EXPECT_FALSE(
             try_update_catalog(script, [](Catalog& catalog) { return create_volumes(catalog, {"new"}, kMiB, ""); }));
+        // The final read needs room for an NBD session, which provisioning never takes.
+        EXPECT_TRUE(try_update_catalog(script, [](Catalog& catalog) {
+            catalog.hosts.erase("padding");
+            return Status();
+        }));
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
 }

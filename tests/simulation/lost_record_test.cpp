@@ -30,6 +30,17 @@ public:
                       .value()
                       .value();
     }
+    // The seed chooses the volume's size.
+    void reserve_sectors(uint32_t sector_count) {
+        const auto grow_volume = [sector_count](Catalog& catalog) {
+            uint64_t& size = catalog.volumes.begin()->second.size_bytes;
+            size = std::max<uint64_t>(size, round_up(sector_count * kSectorSize, kBlockSize));
+            return Status();
+        };
+        ASSERT_TRUE(
+            script.context.try_run_task(script.scenario.admin.update_catalog(grow_volume), Script::kStepTimeout));
+        connect();
+    }
     // A `value` of 0 discards the sectors.
     void write_sectors(uint32_t first_sector, uint32_t sector_count, uint8_t value) {
         BlockRequest request =
@@ -317,6 +328,7 @@ TEST(LostRecordTest, WritesBehindManyLostRecordsAreKept) {
 TEST(LostRecordTest, WritesBetweenManyRunsOfLostRecordsAreKept) {
     constexpr uint32_t kRunCount = 300;
     expect_success([](LostRecordScript& volume) {
+        volume.reserve_sectors(1 + kRunCount);
         volume.script.set_bucket_reachable(false);
         for (uint32_t sector = 1; sector <= kRunCount; ++sector) {
             volume.write_sectors(0, 1, 'a');

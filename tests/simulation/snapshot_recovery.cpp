@@ -160,7 +160,9 @@ private:
 RunOptions make_recovery_options(void (SnapshotRecovery::*run_steps)()) {
     return {.schedule = [run_steps](Scenario& scenario) { std::invoke(run_steps, SnapshotRecovery(scenario)); },
             .edit_tunables =
-                [](Tunables& tunables) {
+                [run_steps](Tunables& tunables) {
+                    // Turns off the loss of objects, as for a drill: the bucket has the only copy of a held segment.
+                    tunables.has_drill = run_steps == &SnapshotRecovery::restore_hold;
                     tunables.fault_scope = std::min(tunables.fault_scope, FaultScope::kTransientExcess);
                     // A hold, or an unreadable segment, keeps garbage.
                     tunables.config.drive.data_capacity = 2 * tunables.config.drive.data_capacity + 2 * kMiB;
