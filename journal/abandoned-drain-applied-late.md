@@ -14,3 +14,5 @@ request. An expansion expires with its base version; no test covers that.
 **Tests.** `test_an_abandoned_drain_that_is_delivered_after_its_reversal_is_discarded` and `RequestFenceTest`.
 
 **Expected failure.** `test_an_abandoned_drain_without_a_base_status_id_is_discarded_after_its_reversal`.
+
+**Later fix.** Version 0.6 has [required preconditions](api-preconditions.md).

@@ -25,3 +25,5 @@ so that one piece does not retain the whole buffer; not measured.
 X must be discarded in the first and applied in the second. A TCP probe does not separate them, because the client's kernel
 answers it while a closed socket has unsent data. Fencing an address's older connections breaks the second run. Only the client
 knows, and a generation is how it says so.
+
+**Later fix.** Version 0.6 has [exclusive hosts](exclusive-nbd-hosts.md).

@@ -22,3 +22,5 @@ Generations prevent the overwrite.
 **Tests:** `test_a_close_behind_a_write_that_waits_for_memory_is_noticed`, and in `tests/reproductions/clients`: `reads_before_disconnect_stall.py`,
 `writes_before_disconnect_dropped_by_worker_change.py`, and `close_behind_full_socket_is_unnoticed.py`. The expected failure is
 `test_a_write_stops_as_soon_as_its_client_closes_behind_a_full_socket`.
+
+**Later fix.** Version 0.6 has [exclusive hosts](exclusive-nbd-hosts.md).

@@ -28,3 +28,5 @@ a shortage of memory also resets a connection whose final reply is still queued.
 **Tests.** `test_a_revocation_replaces_unsent_replies_with_a_final_reply`, whose large simple reply is an expected failure, and
 `test_a_revoked_qemu_without_a_final_reply_does_not_write_into_a_new_volume`, whose disconnected client is one.
 `test_a_slow_client_gets_the_whole_reply_that_precedes_its_disconnect` now expects 128 chunks, and its former single one with `NBD_CMD_FLAG_DF`.
+
+**Later fix.** Version 0.6 has [sessions](nbd-sessions.md).

@@ -23,3 +23,5 @@ volume only once it is granted.
 
 **Expected failures.** The case `restart delete` of `test_qemu_does_not_write_into_a_new_volume_of_the_same_name`, and
 `test_a_client_that_reconnects_after_eshutdown_does_not_write_into_a_new_volume_of_the_same_name`.
+
+**Later fix.** Version 0.6 has [sessions](nbd-sessions.md).

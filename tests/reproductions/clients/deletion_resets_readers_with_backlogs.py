@@ -43,7 +43,7 @@ def detect_fault():
         log = cluster.read_log(harness.CONTROLLERS[0])
         print(*(line for line in log.splitlines() if "closing the" in line), sep="\n")
         assert "neither sends nor reads" not in log, "a client was disconnected before the deletion"
-        return any(cluster.read_volume("data", 4096))
+        return any(cluster.read_volume(cluster.get_name_with_id("data"), 4096))
 
 
 run_main(detect_fault)

@@ -44,7 +44,7 @@ def detect_fault():
             cluster.wait_until_healthy()
         for client in clients:
             client.send_signal(signal.SIGCONT)
-            client.wait(60)
+            client.wait(90)  # A refused QEMU retries for its reconnect-delay.
         log = cluster.read_log(harness.CONTROLLERS[0])
         print(*(line for line in log.splitlines() if "closing the" in line), sep="\n")
         assert "neither sends nor reads" not in log, "a client was disconnected before the deletion"

@@ -9,6 +9,7 @@ Expected: the write succeeds, because it began under the new grant. With --contr
 import json
 import struct
 import time
+import urllib.error
 import urllib.request
 
 from clients_support import IS_CONTROL, create_volume_on_each_controller, harness, run_cluster, run_main
@@ -17,11 +18,17 @@ import nvme_host
 TRIAL_COUNT, BLOCK = 3, bytes(4096)
 
 
-def change_grant(cluster, controller, verb, volume_name):
-    headers = cluster.make_api_headers(controller)
+def change_grant(cluster, controller, headers, verb, volume_name):
+    """Finds the current catalog version by increments, because a status would wait for the paused follower."""
     url = f"{cluster.get_admin_url(controller)}/v1/hosts/db1/{verb}"
     body = json.dumps({"volumes": [volume_name]}).encode()
-    harness.HTTP_OPENER.open(urllib.request.Request(url, body, headers), timeout=30).close()
+    for _ in range(10):
+        try:
+            return harness.HTTP_OPENER.open(urllib.request.Request(url, body, headers), timeout=30).close()
+        except urllib.error.HTTPError as error:
+            assert error.code == 412, error.read()
+            headers["Base-Catalog-Version"] += 1
+    raise AssertionError(f"no base version up to {headers['Base-Catalog-Version']} was accepted")
 
 
 def detect_fault():
@@ -34,10 +41,11 @@ def detect_fault():
         association, statuses = nvme_host.create_association(cluster, follower), []
         for _ in range(TRIAL_COUNT):
             association.write_data(volume["id"], BLOCK)
+            headers = cluster.make_api_headers(leader_index)
             if not IS_CONTROL:
                 cluster.pause_nodes(follower)
             for verb in ("revoke", "grant"):
-                change_grant(cluster, leader_index, verb, volume["name"])
+                change_grant(cluster, leader_index, headers, verb, volume["name"])
             association.io_queue.sendall(nvme_host.encode_write(volume["id"], BLOCK))
             cluster.resume_nodes(follower)
             statuses.append(struct.unpack("<22xH", nvme_host.receive_exactly(association.io_queue, 24))[0])

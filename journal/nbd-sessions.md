@@ -1,0 +1,28 @@
+# The catalog records NBD sessions
+
+**Problem.** A reconnecting client wrote into the [next volume of its name](reused-volume-name.md), or
+[under the next grant](qemu-resumed-after-revocation.md). The final `ESHUTDOWN` reply reaches only connected clients, and stops only QEMU.
+
+**Decision.** A handshake ends after the catalog counts its connection under the export name, address, volume id and grant.
+`NBD_CMD_DISC` subtracts it. An outdated session refuses its host until an operator clears it. Every failure errs towards a refusal: an
+increment is retried, and a decrement is not.
+
+| Option | Why not (by argument) |
+|---|---|
+| Record the attached clients at the deletion | It misses a client that is disconnected then. |
+| Refuse every reused name | It also refuses hosts whose clients exited cleanly. |
+| Record at the first write | An idle client would later read and write another volume. |
+| One entry per connection | A flapping link would fill the catalog. |
+
+**First attempt: one commit for every handshake.** `RegressionTest.TakeoverFinishesOnSlowLogDevices` failed: with log writes of 700 ms no
+handshake ended within the hosts' 1.5 s, and each retry needed another commit. A session that counts a lost connection never reaches
+zero, so further connections need no update. A connection is known to be lost if its controller's peer leads a later view, or if its
+handshake was abandoned.
+
+**Side effects.** Connections advance the catalog version and upload its root. `OldLogTest.VerdictWaitsForAnotherDriveGroup` assumed
+that they do not, and now connects before it copies the devices. Sessions at first counted against the limit for volumes and grants, so
+400 connections made a nearly full catalog refuse `volume create`. They now use the space above that limit. New entries leave 8 bytes per
+volume and 2 per host, because tagged fields grow when a grant is revoked or a volume deleted.
+
+**What remains.** With 3 failed drives in drive group 0, reads must work but the catalog cannot change. A session is then stored when a
+drive returns, and is lost if its controller exits first. A client that last connected before the upgrade from 0.5 has no session.
