@@ -89,6 +89,7 @@ applies when the bounds allow at most one vacancy. Times are for one core of a b
 | Production | 2 | 1 | 1 | Unfinished | 2,364,588 | 24 s |
 | Production | 2 | 3 | 1 | Not tried | 22,296,187 | 184 s |
 | Production | 2 | 1 | 2 | Not tried | 71,958,309 | 613 s |
+| Copied | 3 | 2 | 1 | Unfinished | 43,981,736 | 242 s |
 
 A wrong reduction could hide violations. With it, every removed rule of `check.py` still gives one, and so do the four
 rules about root updates in the Production geometry.
