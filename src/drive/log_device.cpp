@@ -73,8 +73,9 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
 Task<Status> LogDevice::load_superblock(uint32_t drive_index, Random& random) {
-    CO_RETURN_IF_ERROR(co_await check_no_foreign_signature(disk_));
+    Future<Status> signature_check = start_task(scope_, check_no_foreign_signature(disk_));
     Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
+    CO_RETURN_IF_ERROR(co_await signature_check);
     if (superblock.ok()) {
         superblock_ = *std::move(superblock);
         if (superblock_.disk_id == 0) move_legacy_token_serial_numbers(superblock_);

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -118,3 +119,55 @@ def test_log_device_in_memory_is_refused_on_separate_machines(isolated_network, 
             has_started = any("opened log device" in line for line in process.stderr)
             process.kill()
         assert has_started
+
+
+needs_loop_devices = pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="a loop device needs root")
+
+
+@contextlib.contextmanager
+def attach_loop_device(image_path):
+    device_path = run_command("losetup", "--find", "--show", image_path).stdout.strip()
+    try:
+        yield device_path
+    finally:
+        run_command("losetup", "--detach", device_path)
+
+
+def read_start_messages(cluster, config, log_path):
+    """Runs drive-00 on log_path until it has opened that device, or has exited."""
+    config["drives"][0]["log_path"] = log_path
+    write_config(cluster.directory / "device.toml", config)
+    command = [BINARY, "drive", "--config", cluster.directory / "device.toml", "--name", "drive-00"]
+    messages = ""
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        while "opened log device" not in messages and (line := process.stderr.readline()):
+            messages += line
+        process.kill()
+    return messages
+
+
+@needs_loop_devices
+def test_block_device_is_a_copy_only_if_its_disk_has_changed(cluster):
+    cluster.stop()
+    config, image_path = read_config(cluster), cluster.scratch_directory / "image"
+    image_path.write_bytes(bytes(32 * MIB))
+    with attach_loop_device(image_path) as first_path, attach_loop_device(image_path) as renumbered_path:
+        for device_path in first_path, renumbered_path:
+            messages = read_start_messages(cluster, config, device_path)
+            assert "opened log device" in messages and "is a copy" not in messages
+    with attach_loop_device(shutil.copy(image_path, cluster.scratch_directory / "copy")) as copy_path:
+        assert "is a copy" in read_start_messages(cluster, config, copy_path)
+
+
+@needs_loop_devices
+def test_disk_of_an_unknown_model_is_formatted_only_with_the_setting(isolated_network, cluster):
+    cluster.stop()
+    config, image_path = read_config(cluster), cluster.scratch_directory / "image"
+    config["drives"][13]["host"] = "192.0.2.1"
+    allowing_config = config | {"log": config.get("log", {}) | {"allow_unknown_device": True}}
+    image_path.write_bytes(bytes(32 * MIB))
+    with attach_loop_device(image_path) as device_path:
+        assert "log.allow_unknown_device" in read_start_messages(cluster, config, device_path)
+        assert image_path.read_bytes().count(0) == 32 * MIB
+        assert "opened log device" in read_start_messages(cluster, allowing_config, device_path)
+        assert "opened log device" in read_start_messages(cluster, config, device_path)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import common
 from common import BASE_PORT, BINARY, CONTROLLERS, IS_CONTROL, KIB, MIB, VOLUMES, poll_until, run_binary  # noqa: F401
+from log_identity import erase_log_identity
 
 WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="restore-", dir="/dev/shm"))
 arrays = []
@@ -95,6 +96,7 @@ class Array:
 
     def start_nodes(self, *names):
         for name in names:
+            erase_log_identity(self.directory / name / "log")
             self.run_cli("cluster", "start-node", name)
 
     def start_blank_drives(self):

@@ -66,10 +66,11 @@ def detect_bug(array, is_control):
             value = os.pread(log_file.fileno(), 1, DAMAGE_OFFSET)[0]
             os.pwrite(log_file.fileno(), bytes([value ^ 1]), DAMAGE_OFFSET)
     array.start_nodes(*restarted_nodes)
+    options = ["--drop-later-writes"] if "--reverted" in sys.argv else []
     with ThreadPoolExecutor() as executor:
         check = executor.submit(find_wrong_blocks, expected_blocks, time.monotonic() + 20)
         while True:
-            result = array.run_cli("controller", "force-takeover", "--accept-data-loss", check=False)
+            result = array.run_cli("controller", "force-takeover", "--accept-data-loss", *options, check=False)
             if wait([check], timeout=0.5).done:
                 break
     print(f"force-takeover exited with {result.returncode}: {result.stderr.strip()}")

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import common
 from common import BASE_PORT, BINARY, CONTROLLERS, DRIVES, KIB, MIB  # noqa: F401
+from log_identity import erase_log_identity
 
 OBJECT_STORE = "object-store"
 CLONE_NEWNET = 0x40000000
@@ -79,6 +80,7 @@ class Array:
 
     def start_nodes(self, *names, config_path=None):
         for name in names:
+            erase_log_identity(self.directory / name / "log")
             command = [
                 str(config_path) if config_path and word == str(self.config_path) else word
                 for word in self.commands[name]

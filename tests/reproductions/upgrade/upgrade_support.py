@@ -14,6 +14,7 @@ from pathlib import Path
 import common
 import nbd
 from common import BASE_PORT, BINARY, CONTROLLERS, IS_CONTROL, KIB, MIB, wait_until  # noqa: F401
+from log_identity import erase_log_identity
 
 PREVIOUS_BINARY = os.environ.get("VDARRAY_PREVIOUS")
 START_TIME = time.monotonic()
@@ -68,6 +69,7 @@ class Array:
 
     def start_nodes(self, *names, options=()):
         for name in names:
+            erase_log_identity(self.directory / name / "log")
             self.run_cli("cluster", "start-node", name, *options)
 
     def stop_nodes(self, *names):
