@@ -27,6 +27,9 @@ public:
     explicit ShardSelector(const Catalog& catalog) : volume_counts_(catalog.shard_count) {
         for (const auto& [id, volume] : catalog.volumes) {
             if (!volume.is_deleting) record_volume(volume);
+            // A restore of the hold has this volume together with the later members of its group.
+            if (!volume.group.empty() && catalog.is_kept_for_hold(volume))
+                group_shards_.try_emplace(volume.group, volume.shard);
         }
     }
 
@@ -215,6 +218,9 @@ Status delete_volume(Catalog& catalog, VolumeId id) {
         Volume& volume = catalog.volumes.at(id);
         volume.is_deleting = true;
         catalog.nbd_sessions.erase(make_session_key(volume.name, id));  // No later volume has this export name.
+        for (const auto& [hold_id, hold] : catalog.holds) {
+            if (hold.state == HoldState::kPending) volume.pending_hold_ids.push_back(hold_id);
+        }
     }
     for (auto& [name, host] : catalog.hosts)
         revoke_volumes(catalog, host, [id](VolumeId other) { return other == id; });

@@ -11,7 +11,7 @@
 namespace vdarray {
 namespace {
 
-// The key of Volume::client_generations under which format version 3 stored Volume::legacy_hold_id_limit.
+// The key of Volume::client_generations under which format version 3 stored the next hold id at the deletion.
 constexpr const char* kHoldIdLimitKey = "";
 
 constexpr std::string_view kReadOnlyErrorPrefix = "the catalog is read-only: ";
@@ -83,8 +83,11 @@ Status validate_catalog(const Catalog& catalog) {
 
 void convert_hold_id_limits(Catalog& catalog) {
     for (auto& [id, volume] : catalog.volumes) {
-        if (const auto entry = volume.client_generations.extract(kHoldIdLimitKey))
-            volume.legacy_hold_id_limit = entry.mapped();
+        const auto entry = volume.client_generations.extract(kHoldIdLimitKey);
+        if (!entry) continue;
+        for (const auto& [hold_id, hold] : catalog.holds) {
+            if (hold_id < entry.mapped()) volume.pending_hold_ids.push_back(hold_id);
+        }
     }
 }
 
@@ -154,6 +157,10 @@ uint64_t Host::get_grant_version(VolumeId id) const {
 
 bool HostAccess::is_volume_visible_since(VolumeId id, uint64_t catalog_version) const {
     return is_unrestricted || (is_volume_visible(id) && host->get_grant_version(id) <= catalog_version);
+}
+
+bool Catalog::is_kept_for_hold(const Volume& volume) const {
+    return std::ranges::any_of(volume.pending_hold_ids, [this](HoldId id) { return is_hold_pending(id); });
 }
 
 bool Catalog::has_pending_hold() const {

@@ -28,12 +28,11 @@ struct Volume {
     std::map<std::string, uint64_t> client_generations;  // Highest generation opened by each NBD client id.
     bool has_revoked_grant = false;  // A host has lost a grant of it, so its later grants need a version.
 
-    // Only from format version 3, whose holds have the catalog of their activation: those with a lower id were created
-    // before the deletion of this volume.
-    HoldId legacy_hold_id_limit = kNoHold;
+    // The holds that were pending at the deletion of this volume. They include it, even if their marker is later.
+    std::vector<HoldId> pending_hold_ids;
 
     VDARRAY_TAGGED_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
-                          client_generations, kSinceVersion4, has_revoked_grant, legacy_hold_id_limit)
+                          client_generations, kSinceVersion4, has_revoked_grant, pending_hold_ids)
 };
 
 struct DeletedVolume {
@@ -202,6 +201,8 @@ struct Catalog {
     // The ancestors that have the same host-visible identifiers.
     std::vector<ArrayId> list_conflicting_arrays() const;
     bool is_hold_pending(HoldId id) const { return holds.contains(id) && holds.at(id).state == HoldState::kPending; }
+    // True if `volume` is deleted, and must not be dropped yet because a pending hold includes it.
+    bool is_kept_for_hold(const Volume& volume) const;
     // Load balancing then moves no shard, because the hold would need a new marker.
     bool has_pending_hold() const;
     // These omit volumes that are being deleted.

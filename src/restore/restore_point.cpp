@@ -293,9 +293,9 @@ void revive_kept_volumes(Catalog& catalog, HoldId id) {
     std::set<std::string> names;
     std::vector<Volume*> duplicates;
     for (auto& [volume_id, volume] : catalog.volumes) {
-        if (id < volume.legacy_hold_id_limit) {
+        if (std::ranges::count(volume.pending_hold_ids, id) > 0) {
             volume.is_deleting = false;
-            volume.legacy_hold_id_limit = kNoHold;
+            volume.pending_hold_ids.clear();
         }
         if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
     }
@@ -337,7 +337,7 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
     const ArrayId array_id = state.catalog_root.array_id;
     Result<Catalog> catalog = decode_catalog(state.catalog_root.checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
-    if (selected.hold && !state.point_id) revive_kept_volumes(*catalog, state.hold_id);
+    if (selected.hold) revive_kept_volumes(*catalog, state.hold_id);
     if (catalog->topology.drives.empty()) {
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array_id, config.get_drive_group_count()));
         catalog->topology =

@@ -2,12 +2,11 @@
 
 import os
 import shutil
-from urllib.request import Request
 
 import pytest
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, DRIVES, HTTP_OPENER, OBJECT_STORE, make_credentials_environment, wait_until
+from harness import CONTROLLERS, DRIVES, OBJECT_STORE, make_credentials_environment, wait_until
 from recovery import (
     DATA_SIZE, VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_qualified_name, get_restore_error,
     list_objects, replace_nodes, run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket,
@@ -266,39 +265,34 @@ def test_a_group_keeps_its_shard_while_a_pending_hold_has_its_deleted_volumes(cl
     assert cluster.list_volumes()["second"]["shard"] == shard
 
 
-def test_a_pending_hold_is_taken_again_if_the_bucket_loses_its_roots(make_cluster):
+def test_a_pending_hold_is_taken_again_after_a_restart(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
-    denials = [{"operations": ["PUT"], "prefix": f"{array_id}/holds/{1:016x}/ffff/"}]
-    cluster.set_bucket_denials(denials)
-    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
     qualified_name = cluster.run_json("array", "holds")[0]["qualified_name"]
-    wait_until(lambda: len(list_objects(cluster, f"{array_id}/holds/")) >= len(VOLUMES), "every shard has the hold")
-    contents = write_volumes(cluster)  # The roots of this flush record the hold.
+    contents = write_volumes(cluster)
     cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
     cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/holds/"):
-        path.unlink()
-    cluster.start_node(OBJECT_STORE)
-    cluster.set_bucket_denials(denials)
     cluster.start()
     wait_until_holds_are_active(cluster)
+    assert len(list_objects(cluster, f"{array_id}/holds/")) == 1
     run_restore(replace_nodes(cluster), "--hold", qualified_name)
     verify_volumes(cluster.start(), contents)
 
 
-def test_a_hold_is_not_activated_without_a_root_that_vanished_after_its_audit(make_cluster):
+def test_a_hold_has_no_object_until_every_shard_has_flushed(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
-    prefix = f"{array_id}/holds/{1:016x}/"
-    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{prefix}0001/"}])
-    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
-    (path,) = wait_until(lambda: list_objects(cluster, f"{prefix}0000/"), "shard 0 has uploaded its held root")
-    wait_until_restorable(cluster)  # Meanwhile, shard 0 audits the hold.
-    settings = cluster.get_bucket_settings()
-    url = f"{settings['endpoint']}/{settings['bucket']}/{path.name.replace('+', '/')}"
-    HTTP_OPENER.open(Request(url, method="DELETE"), timeout=10).close()
+    shard = cluster.list_volumes()[VOLUMES[0]]["shard"]
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/strips/{drive:04x}/{shard:04x}/"}
+                                for drive in range(len(DRIVES))])
+    contents = write_volumes(cluster)
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
+    assert not list_objects(cluster, f"{array_id}/holds/")
     cluster.set_bucket_denials([])
     wait_until_holds_are_active(cluster)
     assert verify_hold(cluster, "nightly")["is_whole"]
+    run_restore(replace_nodes(cluster), "--hold", "nightly")
+    verify_volumes(cluster.start(), contents)
 
 
 @pytest.mark.parametrize("damage_object", [zero_object, truncate_object, None])

@@ -122,7 +122,7 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
     write_and_collect(script);
     if (!is_healthy(scenario)) {
         std::erase_if(script.context.simulation.get_bucket().objects, [&](const auto& object) {
-            return object.first.starts_with(get_roots_prefix(scenario.array_id));
+            return parse_root_copy_key(object.first) || parse_restore_point_key(object.first);
         });
         scenario.expect_recovery();
     }
@@ -179,7 +179,9 @@ void resume_a_paused_array_beside_its_clone(Script& script, bool has_clone_takeo
     clone.crash_all(CrashMode::kKill);
     if (!script.context.wait_until(is_strip_deleted, 70s))
         script.context.abort_run("clean storage", "no strip was deleted after the clone had stopped");
-    std::erase_if(objects, [&](const auto& object) { return parse_root_copy_key(object.first).has_value(); });
+    std::erase_if(objects, [&](const auto& object) {
+        return parse_root_copy_key(object.first) || parse_restore_point_key(object.first);
+    });
     scenario.expect_recovery();
 }
 

@@ -280,7 +280,12 @@ void forward_a_write_after_the_session_ended(Script& script) {
     script.read(owner_connection);
 }
 
+// No restore point retains the strip, because an earlier one cannot be published.
 void restore_right_after_a_deletion(Script& script) {
+    script.context.simulation.get_bucket().faults.denials = {
+        {.operation = ObjectOperation::kPut, .prefix = get_restore_points_prefix(script.scenario.array_id)}};
+    script.write(script.connect(1, /*shard=*/1));
+    script.wait_for(1s);
     const auto& objects = script.context.simulation.get_bucket().objects;
     RecordedConnection* connection = script.connect(0);
     script.write(connection);
@@ -289,7 +294,7 @@ void restore_right_after_a_deletion(Script& script) {
     script.write(connection);
     script.context.wait_until([&] { return !objects.contains(strip); }, 60s);
     script.wait_for(20ms);
-    expect_restore(script.scenario, /*is_flushed=*/false);
+    expect_restore(script.scenario, {.source = {.uses_newest_shards = true}}, Instant::min());
 }
 
 void retry_a_forwarded_write_that_was_overwritten(Script& script) {
@@ -463,7 +468,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",
-                      {.steps = restore_right_after_a_deletion, .flush_age = 100ms}),
+                      {.steps = restore_right_after_a_deletion, .shard_count = 2, .flush_age = 100ms}),
         make_random(RULE(PublishOnlyCommittedFloor), "live copies"),
         make_directed(RULE(WaitForSilentDrives), "I/O error",
                       {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),

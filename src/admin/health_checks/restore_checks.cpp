@@ -108,6 +108,15 @@ void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
     }
 }
 
+void check_kept_volumes(HealthAssessment& assessment, const Catalog& catalog) {
+    const auto volume_count = std::ranges::count_if(
+        catalog.volumes, [&](const auto& entry) { return catalog.is_kept_for_hold(entry.second); });
+    if (volume_count == 0) return;
+    assessment.add_problem(Health::kHealthy,
+                           fmt::format("{} deleted volume(s) keep their space for a pending hold", volume_count),
+                           "Wait until `vdarray array holds` shows no earlier hold as pending, or release it.");
+}
+
 void check_unlisted_holds(HealthAssessment& assessment, const Catalog& catalog) {
     std::set<std::string> prefixes;
     for (const ShardStatus& shard : assessment.status.shards) {
@@ -132,6 +141,7 @@ void check_restore(HealthAssessment& assessment) {
     check_lost_maps(assessment, catalog);
     check_clones(assessment, catalog);
     check_holds(assessment, catalog);
+    check_kept_volumes(assessment, catalog);
     check_unlisted_holds(assessment, catalog);
 }
 

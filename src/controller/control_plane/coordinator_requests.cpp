@@ -148,7 +148,8 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
             log->is_root_copy_absent() || !restore_points_ || restore_points_->is_manifest_absent();
         if (restore_points_) report.shards.back().foreign_restore_points = restore_points_->get_foreign_keys();
         report.shards.back().redundancy.is_root_copy_superseded = log->is_root_copy_superseded();
-        report.shards.back().redundancy.checked_verification_ids = log->list_checked_verifications();
+        if (restore_points_ && !restore_points_->is_verification_pending())
+            report.shards.back().redundancy.checked_verification_ids = log->list_checked_verifications();
         report.shards.back().outage = log->get_outage();
         report.shards.back().origin_id = log->get_root().lineage.origin_id;
     } else if (!catalog_problem_.empty()) {

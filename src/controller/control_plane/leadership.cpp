@@ -22,7 +22,7 @@ uint64_t get_min_controller_load(const Config::Controller& settings) {
 std::vector<DeletedVolume> list_droppable_volumes(const Catalog& catalog) {
     std::vector<DeletedVolume> volumes;
     for (const auto& [id, volume] : catalog.volumes) {
-        if (volume.is_deleting) volumes.push_back({id, volume.shard});
+        if (volume.is_deleting && !catalog.is_kept_for_hold(volume)) volumes.push_back({id, volume.shard});
     }
     return volumes;
 }

@@ -11,6 +11,7 @@ constexpr Duration kGateTimeout = 1500us;  // With a late timer, it stays within
 // further one. Otherwise a slow link between the controllers, or an overload, would prevent every restore point.
 constexpr int kTimeoutCountBeforeDoubling = 6;
 constexpr Duration kMaxGateTimeout = 400ms;
+constexpr Duration kMaxFirstAuditDuration = 1s;
 
 bool is_done(const MarkerReport& report) { return report.outcome == MarkerOutcome::kDone; }
 
@@ -99,10 +100,17 @@ Task<bool> MarkerService::complete_manifest(CollectedRestorePoint& point) const 
     co_return true;
 }
 
+// The bucket can lose strips of the shards that finish first, so an unusually slow audit is repeated.
 Task<bool> MarkerService::audit_hold(RestorePointKey key) {
-    const MarkerRequest request{
-        .step = MarkerStep::kAudit, .id = key.id, .hold_id = key.hold_id, .audit_number = ++last_number_};
-    co_return (co_await complete_step(request)).has_value();
+    const Executor& executor = options_.runtime.executor;
+    for (Duration max_duration = kMaxFirstAuditDuration;;) {
+        const Instant start_time = executor.get_time();
+        const MarkerRequest request{
+            .step = MarkerStep::kAudit, .id = key.id, .hold_id = key.hold_id, .audit_number = ++last_number_};
+        if (!co_await complete_step(request)) co_return false;
+        const Duration duration = executor.get_time() - start_time;
+        if (duration <= std::exchange(max_duration, 2 * duration)) co_return true;
+    }
 }
 
 // The catalog is chosen while every gate is closed. A change that it lacks is therefore acknowledged after all the

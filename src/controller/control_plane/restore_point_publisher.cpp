@@ -14,6 +14,7 @@ constexpr Duration kPollInterval = 100ms;
 // Of store.flush_age. The marker then precedes the shards' own flush timers, so that each flushes once and not twice.
 constexpr double kMarkerAgeFraction = 0.9;
 constexpr Duration kCheckInterval = 5s;
+constexpr Duration kVerificationTimeout = 20s;
 constexpr uint64_t kChecksPerManifestRead = 6;
 // The drives notice a rollback of the bucket within 2 s.
 constexpr int kMinCleanPollCount = 3s / kPollInterval;
@@ -43,6 +44,11 @@ RestorePointPublisher::RestorePointPublisher(const Options& options)
 
 bool RestorePointPublisher::is_check_requested() const {
     return checked_request_count_ != get_catalog_log().get_backup().get_verification_request_count();
+}
+
+bool RestorePointPublisher::is_verification_pending() const {
+    return is_manifest_absent() &&
+           options_.runtime.executor.get_time() < get_catalog_log().get_last_verification_time() + kVerificationTimeout;
 }
 
 Task<> RestorePointPublisher::request_restore_point() {
@@ -142,7 +148,8 @@ Task<Status> RestorePointPublisher::check_manifests(bool reads_manifest) {
     CO_RETURN_IF_ERROR(keys.status());
     const auto is_foreign = [this](const RestorePointKey& key) { return !is_own_manifest(key); };
     foreign_keys_.clear();
-    std::ranges::copy_if(*keys, std::back_inserter(foreign_keys_), is_foreign);
+    if (is_rule_enabled(Rule::kReportForeignRootCopy))
+        std::ranges::copy_if(*keys, std::back_inserter(foreign_keys_), is_foreign);
     std::erase_if(*keys, is_foreign);
 
     const bool is_listed = published_key ? std::ranges::binary_search(*keys, *published_key) : !keys->empty();

@@ -23,11 +23,18 @@ public:
     Task<> request_restore_point();
     // True while the bucket is known or suspected to lack a valid manifest of the last restore point.
     bool is_manifest_absent() const { return manifest_state_ != ManifestState::kValid || is_check_requested(); }
+    // True while `array verify` should wait for the check or the replacement of the manifest.
+    bool is_verification_pending() const;
     // The manifests that a fork of the array has uploaded.
     const std::vector<RestorePointKey>& get_foreign_keys() const { return foreign_keys_; }
 
 private:
-    enum class ManifestState : uint8_t { kUnchecked, kValid, kAbsent, kLost };
+    enum class ManifestState : uint8_t {
+        kUnchecked,
+        kValid,
+        kAbsent,  // Or damaged.
+        kLost,    // It was valid, and is absent.
+    };
 
     ShardLog& get_catalog_log() const { return *options_.catalog.get_log(); }
     bool is_check_requested() const;

@@ -73,9 +73,12 @@ ShardHolds::ShardHolds(const Options& options)
 
 // An owner starts with a catalog that is at least as new as that of its predecessor.
 void ShardHolds::apply_catalog(const Catalog& catalog) {
-    has_volume_with_lost_map_ = std::any_of(
-        catalog.volumes.begin(), catalog.volumes.lower_bound(address_.lineage.lost_map_volume_limit),
-        [&](const auto& entry) { return entry.second.shard == address_.shard && !entry.second.is_deleting; });
+    has_volume_with_lost_map_ =
+        std::any_of(catalog.volumes.begin(), catalog.volumes.lower_bound(address_.lineage.lost_map_volume_limit),
+                    [&](const auto& entry) {
+                        return entry.second.shard == address_.shard &&
+                               (!entry.second.is_deleting || catalog.is_kept_for_hold(entry.second));
+                    });
     const auto is_released = [&](const auto& entry) { return !catalog.holds.contains(entry.first); };
     for (const auto& entry : entries_) {
         if (is_released(entry)) options_.log.remove_held_root(entry.first);
@@ -139,13 +142,12 @@ Task<Result<bool>> ShardHolds::take_hold(HoldId id, RestorePointId restore_point
 // The last shard can take a hold hours after this one.
 Task<bool> ShardHolds::audit_pending_hold(HoldId id) {
     Entry& entry = entries_.at(id);
-    for (Backoff backoff(runtime_.random); entry.segments; co_await backoff.wait()) {
+    for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
         const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
         if (!whole_segments.ok()) continue;
-        entry.is_audited = contains_all_segments(*whole_segments, *entry.segments);
-        break;
+        entry.is_audited = contains_all_segments(*whole_segments, entry.check.expected_segments);
+        co_return entry.is_audited;
     }
-    co_return entry.is_audited;
 }
 
 Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const {
@@ -160,6 +162,7 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
     const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
     check.unread_ids.clear();
+    check.expected_segments.clear();
     std::vector<SegmentId> unlisted_ids;
     for (const ListedSegment& segment : *segments) {
         const bool is_lost =
@@ -168,6 +171,7 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
         if (is_unlisted) unlisted_ids.push_back(segment.id);
         if (is_unlisted || (is_lost && !has_lost_data)) check.invalid_ids.push_back(segment.id);
         if (!is_lost && !check.valid_ids.contains(segment.id)) check.unread_ids.push_back(segment.id);
+        if (!is_lost) check.expected_segments.push_back(segment);
         is_partial |= is_lost;
     }
     if (check.invalid_ids.empty() && !check.unread_ids.empty()) {

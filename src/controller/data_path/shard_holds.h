@@ -30,7 +30,7 @@ public:
     // Verifies the objects of `root`, and makes it the hold's root. Gives HeldRoot::is_partial, or an error if the
     // bucket has lost an object, after which the hold needs a new marker.
     Task<Result<bool>> take_hold(HoldId id, RestorePointId restore_point_id, Root root);
-    // Gives true if a new listing has every strip of the hold. Requires that take_hold has succeeded.
+    // Gives true if a new listing has every strip that take_hold verified. Requires that take_hold has succeeded.
     Task<bool> audit_pending_hold(HoldId id);
     // Precedes each deletion of segments.
     Task<> find_unlisted_holds() { return unlisted_holds_.find_roots(); }
@@ -44,6 +44,7 @@ private:
         absl::btree_set<SegmentId> valid_ids;  // Of all attempts.
         std::vector<SegmentId> unread_ids;
         std::vector<SegmentId> invalid_ids;
+        std::vector<ListedSegment> expected_segments;  // Those of the root that the array has not lost.
     };
 
     struct Entry {

@@ -74,9 +74,9 @@ MarkerOutcome ShardMarkers::run_step(const MarkerRequest& request, Sequence appe
     if (std::exchange(marker.audit_number, request.audit_number) != request.audit_number) {
         marker.audit_outcome = MarkerOutcome::kPending;
         marker.audits.cancel_all();
-        marker.audits.spawn(forward_result(
-            options_.holds.audit_pending_hold(request.hold_id),
-            [&marker](bool is_whole) { marker.audit_outcome = make_outcome(is_whole || marker.is_partial); }));
+        marker.audits.spawn(
+            forward_result(options_.holds.audit_pending_hold(request.hold_id),
+                           [&marker](bool is_whole) { marker.audit_outcome = make_outcome(is_whole); }));
     }
     return marker.audit_outcome;
 }

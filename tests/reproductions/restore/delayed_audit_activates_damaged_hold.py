@@ -3,9 +3,8 @@
 Trigger: the final audit of shard 2 fails for 11 s. Meanwhile the bucket loses the held strips of shard 0, whose final
 audit has ended.
 Expected: the shards take the hold again, and it can be verified.
---control: the upload of shard 2's held root fails instead, so the loss precedes the final audits.
+--control: the first listing of shard 3 fails instead, so the loss precedes the final audits.
 """
-# expected-failure: non-strict
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,13 +17,18 @@ def detect_fault():
     array.create_volumes(*VOLUMES)
     array.fill_volumes()
     array.wait_until_restorable()
-    prefix = f"{array_id}/holds/{1:016x}/"
     held_keys = [key for key in array.list_keys(f"{array_id}/strips/") if key.split("/")[3:4] == ["0000"]]
-    # The audit reads the held root, and the upload does not.
-    array.set_denials([{"operations": ["PUT" if IS_CONTROL else "GET"], "prefix": f"{prefix}0002/"}])
+
+    def deny_listings(shard):
+        array.set_denials([{"operations": ["LIST"], "prefix": f"{array_id}/strips/0000/{shard:04x}/"}])
+
+    deny_listings(3)
     with ThreadPoolExecutor() as executor:
         command = executor.submit(array.run_cli, "array", "hold", "nightly", "--timeout", "60s", check=False)
-        wait_until(lambda: len(array.list_keys(prefix)) >= 7, "7 shards have uploaded their held roots")
+        wait_until(lambda: array.get_status()["holds"], "the hold is pending")
+        time.sleep(2)  # The other shards take the hold.
+        if not IS_CONTROL:
+            deny_listings(2)
         time.sleep(4)
         array.open_volume(VOLUMES[0]).trim(64 * MIB, 0)
         time.sleep(5)  # The drives drop their copies of held_keys.

@@ -1,11 +1,10 @@
 """A partial hold must keep the data that the array had not lost.
 
-Trigger: one data segment of `damaged` is lost. While shard 2 cannot upload its held root, `damaged` is discarded, and
+Trigger: one data segment of `damaged` is lost. While the manifest cannot be uploaded, `damaged` is discarded, and
 the bucket loses the other held strips of its shard.
 Expected: the shards take the hold again, as they do for a shard without an earlier loss, and it can be verified.
 --control: the first segment's objects stay in the bucket.
 """
-# expected-failure: non-strict
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -31,11 +30,12 @@ def detect_fault():
     expected = [] if IS_CONTROL else ["damaged"]
     array.wait_for_status(lambda status: status["redundancy"]["unreadable_volumes"] == expected, f"loss of {expected}")
 
-    prefix = f"{array_id}/holds/{1:016x}/"
-    array.set_denials([{"operations": ["PUT"], "prefix": f"{prefix}0002/"}])
+    prefix = f"{array_id}/holds/"
+    array.set_denials([{"operations": ["PUT"], "prefix": prefix}])
     with ThreadPoolExecutor() as executor:
         command = executor.submit(array.run_cli, "array", "hold", "nightly", "--timeout", "90s", check=False)
-        wait_until(lambda: array.list_keys(f"{prefix}0000/"), "shard 0 has uploaded its held root")
+        wait_until(lambda: array.get_status()["holds"], "the hold is pending")
+        time.sleep(2)  # The shards take the hold.
         array.open_volume("damaged").trim(64 * MIB, 0)
         time.sleep(5)  # The drives drop their copies of strip_keys.
         array.delete_keys(set(strip_keys) & set(array.list_keys(f"{array_id}/strips/")))
@@ -44,7 +44,7 @@ def detect_fault():
     hold = array.get_status()["holds"][0]
     verification = array.verify_bucket("--hold", hold["qualified_name"])
     print_result("verification of the hold", verification)
-    return hold["state"] == "partial" and bool(array.list_keys(f"{prefix}ffff/"))
+    return hold["state"] == "partial" and bool(array.list_keys(prefix))
 
 
 run_main(detect_fault)
