@@ -116,14 +116,14 @@ void lose_the_only_holder_of_a_catalog_update(Script& script) {
     const auto call = [&](ControllerIndex controller, auto function) {
         const auto catalog =
             *script.context.try_run_task(array.controllers[controller].call(function), Script::kStepTimeout);
-        return catalog && catalog->ok() ? (**catalog)->version : 0;
+        return catalog && catalog->ok() ? (**catalog)->next_volume_id : 0;
     };
-    const uint64_t updated_version = call(0, [update](ControllerNode& node) { return node.update_catalog(update); });
+    const uint64_t next_volume_id = call(0, [update](ControllerNode& node) { return node.update_catalog(update); });
     script.crash_controller(0);
     script.restart_drives({0}, kBlank);
     script.read(script.connect(1));
-    if (call(1, [](ControllerNode& node) { return node.read_catalog(); }) < updated_version) {
-        script.context.abort_run("catalog", fmt::format("version {} was lost", updated_version));
+    if (call(1, [](ControllerNode& node) { return node.read_catalog(); }) < next_volume_id) {
+        script.context.abort_run("catalog", fmt::format("the update to next_volume_id={} was lost", next_volume_id));
     }
 }
 
