@@ -19,6 +19,7 @@ written, so no node is verified, and none changes the bucket. The wait of up to 
 | Inode number and creation time alone | A snapshot of the volume keeps both, so the serial numbers below the file system are included. |
 | Change time, for `cp old log`, which keeps the inode | The drive's own writes change it, and a killed process cannot record it. |
 | A mapped file beside the log | Chosen for that case. It costs three stores per append, and no system call. Not benchmarked. |
+| For `cp -a` over both files: the change time of a third | Rejected: `chown -R` would make every log a copy. Space beyond the end of the mapped file survives that, but no overwrite. |
 
 The comparisons with other evidence stay. They cover a disk that is reverted in place, and refuse even a forced copy if the bucket has newer data.
 
@@ -29,7 +30,7 @@ behind, and `test_old_log_files_are_refused_until_the_current_ones_return[overwr
 
 ## Limits
 
-- Disks that keep their serial numbers, or have none, and a copy that overwrites both a log file and its `.head` file.
+- Disks that keep their serial numbers, or have none, and a copy that overwrites both a log file and its `.head` file without truncating them.
 - Copies made before the upgrade, which have no identity.
 - A RAID that gets a new member, or a kernel that reports another `wwid`, makes a log look like a copy. That costs a command, never data.
 

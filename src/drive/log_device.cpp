@@ -65,6 +65,8 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
     ++superblock_.boot_number;
     superblock_.durable_position = superblock_.boot_position;
     co_await stored_superblock_.wait_until_durable(store_superblock());
+    if (LogHead* head = disk_.get_external_head(); head != nullptr && head->device_id != superblock_.device_id)
+        *head = {superblock_.device_id, superblock_.log_generation};
     durable_tail_position_ = superblock_.tail_position;
     writer_.emplace(executor_, ring_, metrics_, superblock_.boot_position);
     scope_.spawn(store_positions_periodically());

@@ -155,18 +155,18 @@ Result<std::unique_ptr<Disk>> open_file_disk(Reactor& reactor, const std::string
     if (::fdatasync(file.get()) != 0) return make_system_error(errno, "cannot sync the log device {}", path);
     FileDisk::Options options{.path = path, .size = size, .is_direct = is_direct, .properties = {existing_size == 0}};
     if (::fstat(file.get(), &options.file_status) != 0) return make_system_error(errno, "cannot examine {}", path);
+    const Result<uint64_t> disk_id = compute_disk_id(path);
+    RETURN_IF_ERROR(disk_id.status());
+    options.properties.disk_id = *disk_id;
     if (is_block_device) {
         const Result<uint64_t> lock_id = make_lock_id(options.file_status.st_rdev);
         RETURN_IF_ERROR(lock_id.status());
         options.properties.lock_id = *lock_id;
-    } else if (Result<std::shared_ptr<LogHead>> head = map_log_head_file(path); head.ok()) {
+    } else if (Result<std::shared_ptr<LogHead>> head = map_log_head_file(path, *disk_id); head.ok()) {
         options.external_head = *std::move(head);
     } else {  // The log file can fill its file system.
         spdlog::warn("a copy that overwrites log_path={} will not be detected: {}", path, get_message(head.status()));
     }
-    const Result<uint64_t> disk_id = compute_disk_id(path);
-    RETURN_IF_ERROR(disk_id.status());
-    options.properties.disk_id = *disk_id;
     return std::make_unique<FileDisk>(reactor, std::move(file), std::move(options));
 }
 

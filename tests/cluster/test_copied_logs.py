@@ -59,3 +59,13 @@ def test_old_log_files_are_refused_until_the_current_ones_return(make_cluster, k
     for path in log_paths:
         transfer_file(path.with_name("current"), path)
     assert cluster.start().read_volume("ledger", len(NEW_DATA)) == NEW_DATA
+
+
+def test_drive_directories_that_a_copy_has_overwritten_are_refused(cluster):
+    cluster.create_volumes("ledger")
+    with cluster.open_volume("ledger") as handle:
+        run_command("cp", "-a", *DRIVES, cluster.scratch_directory, cwd=cluster.directory)
+        handle.pwrite(NEW_DATA, 0)
+        cluster.kill_nodes(*CONTROLLERS, *DRIVES)
+    run_command("cp", "-a", *DRIVES, cluster.directory, cwd=cluster.scratch_directory)
+    expect_refusal(cluster)

@@ -176,8 +176,11 @@ TEST(OldLogTest, RecentCopiesAreRefusedWithoutAnyOtherEvidence) {
         SCOPED_TRACE(fmt::format("copy_count={}", copy_count));
         const auto steps = [&](OldLogScript& logs) {
             logs.disk_ids = DiskIds::kNew;
+            RecordedConnection* connection = logs.connect_to_shard(0, 0);
+            logs.script.write(connection);  // The first write to a shard is followed by a root.
+            logs.script.wait_for(3s);
             logs.save_devices(0, copy_count);
-            logs.script.write_only_to(logs.connect_to_shard(0, 0), {0, 1, 2, 3, 4});
+            logs.script.write_only_to(connection, {0, 1, 2, 3, 4});
             logs.script.cut_power();
             logs.restart_on_spare_devices({});
             logs.expect_no_service();
@@ -221,10 +224,13 @@ TEST(OldLogTest, TwoCopiesCountAsFailedDrivesAndRejoin) {
 }
 
 TEST(OldLogTest, CopiedDriveGroupWaitsWhileTheGroupWithEvidenceLacksADrive) {
-    expect_no_violation([](OldLogScript& logs) {
+    const auto steps = [](OldLogScript& logs) {
         logs.disk_ids = DiskIds::kNew;
+        RecordedConnection* connection = logs.connect_to_shard(0, kFirstShard);
+        logs.script.wait_for(3s);
         logs.save_devices(0, 2 * kDriveGroupSize);
-        logs.write_to_shard(kFirstShard);
+        logs.script.write(connection);
+        logs.script.restart_drives({kDriveGroupSize + 1});  // Its admission flushes only drive group 1.
         logs.script.wait_for(kSettleTime);
         logs.restart_on_spare_devices({0, 1});
         logs.script.injector.crash_drive(kDriveGroupSize, CrashMode::kKill);
@@ -232,7 +238,8 @@ TEST(OldLogTest, CopiedDriveGroupWaitsWhileTheGroupWithEvidenceLacksADrive) {
         EXPECT_FALSE(logs.is_served(0));
         logs.script.injector.heal_all();
         logs.expect_service_on_current_devices();
-    });
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
 }
 
 TEST(OldLogTest, OneCommandAcceptsTheCopiesOfEveryDriveGroupDurably) {
