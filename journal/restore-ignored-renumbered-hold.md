@@ -6,7 +6,7 @@
 - **Cause.** A hold that is [taken again](pending-hold-never-ended.md) gets a new id. The catalog copy lacked that id, as it does for a clone's hold.
 - **Fix.** The catalog's holds also match by name and creation time.
 - **Cost.** A clone that was made while the hold was pending has the same name and time, so its hold matches too. It already did by id.
-- **Test.** `restore_of_copy_ignores_renumbered_hold.py`.
+- **Test.** `TimelineTest.HoldThatWasTakenAgainIsUsedBeforeAndAfterItsRelease`.
 
 ## A fork during a pending hold
 

@@ -9,9 +9,9 @@ import pytest
 
 from harness import CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until
 from recovery import (
-    VOLUMES, copy_bucket, get_endpoint_setting, get_qualified_name, get_restore_error, list_objects, replace_nodes,
-    run_restore, run_restore_command, select_volumes, set_config_values, start_blank_cluster, start_filled_cluster,
-    verify_bucket, verify_volumes, wait_until_restorable, write_volumes,
+    SETTINGS, VOLUMES, copy_bucket, get_endpoint_setting, get_qualified_name, get_restore_error, list_objects,
+    replace_nodes, run_restore, run_restore_command, select_volumes, set_config_values, start_blank_cluster,
+    start_filled_cluster, verify_bucket, verify_volumes, wait_until_restorable, write_volumes,
 )
 
 
@@ -76,8 +76,9 @@ def test_newest_shards_takes_a_shard_without_a_root_copy_from_the_last_manifest(
 
 @pytest.mark.parametrize("prefix, options", [("points/", []), ("roots/0*/", ["--newest-shards"])])
 def test_a_restore_refuses_an_older_object_under_a_later_key(make_cluster, prefix, options):
-    cluster, array_id, _ = start_filled_cluster(make_cluster)
-    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_objects.
+    cluster = make_cluster().start(SETTINGS)
+    cluster.create_volumes(*VOLUMES)
+    array_id = cluster.get_status()["array_id"]
     wait_until_restorable(cluster)
     old_objects = [path.read_bytes() for path in list_objects(cluster, f"{array_id}/{prefix}")]
     write_volumes(cluster)

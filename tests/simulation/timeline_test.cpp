@@ -98,6 +98,33 @@ TEST_F(TimelineTest, LastHoldOfABackupIsUsedAlthoughEarlierManifestsHaveLaterTim
     expect_sequence({.uses_newest_shards = true}, 2);
 }
 
+// The backup has the root copies from before the hold was taken again, and then also a catalog from after its release.
+TEST_F(TimelineTest, HoldThatWasTakenAgainIsUsedBeforeAndAfterItsRelease) {
+    write_volume("v0");
+    bucket.faults.denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(array_id)});
+    create_hold();
+    SimulatedBucket::Objects backup = bucket.objects;
+    const auto copy_prefix = [&](const std::string& prefix) {
+        backup.insert(bucket.objects.lower_bound(prefix), bucket.objects.lower_bound(get_key_after_prefix(prefix)));
+        return backup;
+    };
+    write_volume("v0");
+    stop_all_nodes();
+    bucket.faults = {};
+    restart_all_nodes();
+    copy_prefix(get_strips_prefix(array_id));
+    const SimulatedBucket::Objects before_release = copy_prefix(get_holds_prefix(array_id));
+    update_catalog([](Catalog& catalog) { return release_hold(catalog, "nightly"); });
+    context.wait_for(10s);
+    stop_all_nodes();
+    for (const auto& objects :
+         {before_release, copy_prefix(get_shard_roots_prefix(array_id, kNoHold, kCatalogShard))}) {
+        bucket.objects = objects;
+        expect_sequence({}, 2);
+        expect_sequence({.uses_newest_shards = true}, 2);
+    }
+}
+
 TEST_F(TimelineTest, ActiveHoldThatPredatesTheRecordedHistoryIsNoFork) {
     create_hold();
     for (size_t count = 0; count < TimelineHistory::kMaxTimelineCount; ++count) {

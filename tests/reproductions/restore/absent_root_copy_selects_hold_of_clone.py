@@ -49,7 +49,7 @@ def detect_fault():
         shutil.rmtree(production.directory / name)
         (WORK_DIRECTORY / name).rename(production.directory / name)
     production.delete_keys(production.list_keys(f"{array_id}/roots/") + production.list_keys(f"{array_id}/points/"))
-    start_all_nodes(production)
+    production.start_copied_drives()
     for _ in range(5):
         follower = find_follower(production, array_id)
         production.kill_nodes(follower)
@@ -62,7 +62,7 @@ def detect_fault():
     contents = production.fill_volumes(MIB, VOLUMES)
     hold_name = json.loads(production.run_cli("array", "hold", "nightly", "--json").stdout)["qualified_name"]
     production.wait_until_restorable()
-    copy_bucket(production, backup, "--ignore-existing", "--exclude=/*/roots/000*/**")
+    copy_bucket(production, backup, "--ignore-existing", "--exclude=/*/{roots/000*,points}/**")
     assert backup.verify_bucket("--hold", hold_name).returncode == 0
     production.kill_all_nodes()
     print("\n".join(backup.list_keys(f"{array_id}/holds/") + backup.list_keys(f"{array_id}/roots/")))

@@ -15,7 +15,7 @@ def detect_fault():
     production.create_volumes("ledger")
     production.fill_volumes(MIB, ["ledger"])
     production.run_cli("array", "hold", "nightly")
-    copy_bucket(production, backup, *([] if IS_CONTROL else ["--exclude=/*/roots/**"]))
+    copy_bucket(production, backup, *([] if IS_CONTROL else ["--exclude=/*/{roots,points}/**"]))
     assert backup.verify_bucket("--hold", qualified_names["nightly"]).returncode == 0
     backup.start_blank_drives()
     result = backup.restore_array("--hold", "nightly", check=False)

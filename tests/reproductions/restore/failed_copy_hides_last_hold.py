@@ -16,7 +16,7 @@ def detect_fault():
     production = Array("production").start_array(drive_count=7)
     backup = Array("backup").start_empty_bucket(drive_count=7)
     production.create_volumes("ledger")
-    busy_filters = ["--filter=+ /*/roots/ffff/**", "--filter=- /*/roots/**"]
+    busy_filters = ["--filter=+ /*/roots/ffff/**", "--filter=- /*/{roots,points}/**"]
     for flags in [], busy_filters:
         contents = production.fill_volumes(MIB, ["ledger"])
         hold_name = json.loads(production.run_cli("array", "hold", "nightly", "--json").stdout)["qualified_name"]

@@ -8,15 +8,15 @@ from restore_support import IS_CONTROL, VOLUMES, Array, print_result, qualified_
 
 def detect_fault():
     array = Array("production").start_array(drive_count=7)
-    roots_prefix = array.get_status()["array_id"] + "/roots/"
+    array_id = array.get_status()["array_id"]
     array.create_volumes(*VOLUMES)
     array.fill_volumes()
     array.wait_until_restorable()
     array.kill_all_nodes()
     if not IS_CONTROL:
-        array.delete_keys(array.list_keys(array.list_keys(roots_prefix)[0].rsplit("/", 1)[0]))
+        array.delete_keys(array.list_keys(f"{array_id}/roots/0000/") + array.list_keys(f"{array_id}/points/"))
     array.start_blank_drives()
-    array.restore_array("--accept-data-loss")
+    array.restore_array("--newest-shards", "--accept-data-loss")
     array.start_controllers()
     status = array.wait_for_status(lambda status: not status["restore"]["is_source_needed"], "the source is copied")
     print("unreadable_volumes:", status["redundancy"]["unreadable_volumes"])
@@ -24,6 +24,7 @@ def detect_fault():
     print_result("array hold", hold)
     verification = array.verify_bucket("--hold", qualified_names["nightly"])
     print("verify:", verification.returncode, verification.stderr)
+    assert verification.returncode != 0 or IS_CONTROL
     return hold.returncode == 0 and verification.returncode != 0
 
 

@@ -1,7 +1,7 @@
 """A restore reports intact data as missing; `status` then says healthy, and that the source is no longer needed.
 
 Trigger: the array expands from 7 to 14 drives between a hold and its copy, which lacks the catalog's root copy.
-It is restored to 7 drives, with --accept-data-loss as advised.
+It is restored to 7 drives, with --newest-shards and --accept-data-loss as advised.
 
 Expected: a refusal that asks for 14 drives, and a complete restore to 14. --control copies the catalog's root copy too.
 """
@@ -22,10 +22,10 @@ def detect_fault():
     contents = production.fill_volumes()
     production.wait_until_restorable()
     time.sleep(5)
-    copy_bucket(production, backup, *([] if IS_CONTROL else ["--exclude=/*/roots/ffff/**"]))
+    copy_bucket(production, backup, *([] if IS_CONTROL else ["--exclude=/*/{roots/ffff,points}/**"]))
     production.run_cli("cluster", "down")
     backup.start_blank_drives()
-    result = backup.restore_array("--accept-data-loss", check=False)
+    result = backup.restore_array("--newest-shards", "--accept-data-loss", check=False)
     print_result("restore", result)
     if result.returncode != 0:
         assert "14" in result.stderr and "drives" in result.stderr
@@ -34,7 +34,7 @@ def detect_fault():
         larger_array.set_config_value("restore_source.endpoint", backup.get_endpoint())
         backup.start_nodes("object-store")
         larger_array.start_blank_drives()
-        larger_array.restore_array()
+        larger_array.restore_array("--newest-shards")
         larger_array.start_controllers()
         return bool(larger_array.find_read_failures(contents))
     backup.start_controllers()

@@ -20,7 +20,8 @@ def detect_fault():
     array.fill_volumes(volumes=["ledger", "orders"])
     array.wait_until_restorable()
     if not IS_CONTROL:
-        array.set_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/", "effect": "hang"}])
+        array.set_denials([{"operations": ["PUT"], "prefix": f"{array_id}/{prefix}", "effect": "hang"}
+                           for prefix in ["roots/ffff/", "points/"]])
     array.run_cli("volume", "resize", "ledger", "--size", "2MiB")
     time.sleep(0.5)
     array.set_denials([])
@@ -34,7 +35,7 @@ def detect_fault():
 
     array.kill_all_nodes()
     array.start_blank_drives()
-    result = array.restore_array("--json", check=False)
+    result = array.restore_array("--newest-shards", "--json", check=False)
     if result.returncode != 0:
         print_result("array restore", result)
         return False

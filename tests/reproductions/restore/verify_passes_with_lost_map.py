@@ -15,9 +15,9 @@ def detect_fault():
     array.wait_until_restorable()
     array.kill_all_nodes()
     if not IS_CONTROL:
-        array.delete_keys(array.list_keys(f"{array_id}/roots/0000/"))
+        array.delete_keys(array.list_keys(f"{array_id}/roots/0000/") + array.list_keys(f"{array_id}/points/"))
     array.start_blank_drives()
-    array.restore_array("--accept-data-loss")
+    array.restore_array("--newest-shards", "--accept-data-loss")
     array.start_controllers()
     status = array.wait_for_status(lambda status: not status["restore"]["is_source_needed"], "the source is not needed")
     result = array.run_cli("array", "verify", check=False)
@@ -26,6 +26,7 @@ def detect_fault():
     print("unreadable_volumes:", array.get_status()["redundancy"]["unreadable_volumes"], array.describe_status())
     failures = array.find_read_failures(contents)
     print("failed reads:", failures)
+    assert failures or IS_CONTROL
     return any(result.returncode == 0 or name not in result.stderr for name in failures)
 
 
