@@ -20,6 +20,10 @@ The options were compared by reasoning; only the chosen ones were built.
 root, so a fork from that time looked like their descendant. Each manifest therefore needs a catalog root that was committed after its markers
 (`ForkOfARunningArrayDoesNotContinueItsLaterRestorePoints`).
 
+**Second wrong guess.** Every shard's root was assumed to have the current view. A surviving controller keeps its shards' roots, so the first version
+refused an ordinary bucket of 0.5 after any failover. A run of 0.5 showed it; the test images have no failover. Lower views are now accepted
+beside a root copy of the catalog (`ShardsThatKeepTheirViewInAFailoverAreNoFork`).
+
 **Limit.** A fork from memory snapshots of all VMs shares its timeline until a takeover or a hold. If the two also share the state of their random
 generators, they can draw the same id. No test covers such forks.
 

@@ -57,6 +57,7 @@ Json describe_restored_array(const RestoredArray& array) {
             {"hold", describe_hold(array.source)},
             {"timeline_id", format_id(array.source.timeline_id)},
             {"instant", describe_instant(array.source)},
+            {"has_later_shards", array.source.has_later_shards},
             {"is_drill", array.catalog.restore.is_drill},
             {"is_source_running", array.is_source_running},
             {"missing_strip_count", array.source.count_missing_strips()},
@@ -124,6 +125,11 @@ Status check_is_whole(const RestorePoint& point) {
                           point.catalog.array_id, fmt::join(names, ", "));
     }
     RETURN_IF_ERROR(point.omission);
+    for (const InspectedShard& shard : point.shards) {
+        if (!shard.is_root_copy_absent) continue;
+        return make_error(StatusCode::kDataLoss, "array {:016x} lacks the root copy of shard {}",
+                          point.catalog.array_id, shard.root.shard);
+    }
     if (point.count_missing_strips() == 0) return {};
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks {} strip(s) but no data; volumes with missing redundancy: {}",

@@ -137,7 +137,7 @@ struct Root {
     std::optional<ReportedCheckpoint> reported_checkpoint;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
     LaggingMembers lagging_members;
-    uint64_t catalog_change_time_ms = 0;  // Unix time of the catalog's last takeover or update.
+    uint64_t catalog_change_time_ms = 0;  // Only format version 3 sets it.
     // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
     uint64_t accepted_loss_time_ms = 0;
     TimelineHistory history;  // Only of the catalog. The `view` of a data shard names its timelines.

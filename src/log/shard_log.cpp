@@ -55,10 +55,7 @@ Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
             root.checkpoint = std::move(checkpoint);
             root.applied_pieces = std::move(applied_pieces);
             root.commit_sequence = std::max(queue_.get_commit_sequence(), root.checkpoint.flushed_sequence);
-            if (root.shard == kCatalogShard) {
-                root.catalog_change_time_ms = runtime_.executor.get_unix_time_ms();
-                restore_point_.record_root_change(root);
-            }
+            if (root.shard == kCatalogShard) restore_point_.record_root_change(root);
             restore_point_.set_change_time(root);
             while (root.ranges.size() > 1 && root.ranges[1].first_sequence <= root.checkpoint.flushed_sequence + 1) {
                 root.ranges.erase(root.ranges.begin());

@@ -144,7 +144,6 @@ private:
         timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
         Root root = make_successor_root(plan, promise_);
         if (root.shard == kCatalogShard) {
-            root.catalog_change_time_ms = executor_.get_unix_time_ms();
             root.history.start_timeline(drives_.get_random().generate_id(), root.epoch, plan.root.get_version());
         } else if (has_accepted_loss_ || plan.accepts_damage) {
             root.record_accepted_loss(executor_.get_unix_time_ms());

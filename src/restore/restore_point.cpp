@@ -442,6 +442,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     }
     CO_RETURN_IF_ERROR((co_await select_successor(bucket, selected)).status());
     std::set<std::pair<ShardId, SegmentId>> verified_segments;
+    std::optional<RestorePoint> newest_incomplete_point;
     // A running array deletes the objects of a manifest only after it has uploaded a later one.
     for (int change_count = 0; change_count < kMaxManifestChangeCount;) {
         Result<RestorePoint> point = co_await load_catalog(bucket, config, selected);
@@ -454,10 +455,12 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;
         if (lacks_data && !selected.earlier_manifests.empty()) {
+            if (!newest_incomplete_point) newest_incomplete_point = *std::move(point);
             selected.catalog_state = selected.base_state = selected.earlier_manifests.back();
             selected.earlier_manifests.pop_back();
             continue;
         }
+        if (lacks_data && newest_incomplete_point) co_return *std::move(newest_incomplete_point);
         const Result<bool> has_successor = co_await select_successor(bucket, selected);
         CO_RETURN_IF_ERROR(has_successor.status());
         if (!*has_successor) co_return point;

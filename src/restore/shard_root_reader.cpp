@@ -16,6 +16,7 @@ Task<Result<Root>> read_accepted_copy(Runtime bucket, RootCopyKey location, std:
     CO_RETURN_IF_ERROR(keys.status());
     for (const RootCopyKey& key : std::views::reverse(*keys)) {
         root = co_await read_root_copy(bucket, key);
+        if (absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status())) break;
         if (!root.ok() || accepts_view(root->view)) co_return root;
     }
     co_return make_error(StatusCode::kNotFound, "no root under {} belongs to the selected timeline", prefix);
@@ -30,7 +31,7 @@ Task<Result<Root>> read_held_root(Runtime bucket, const StoredState& state, Shar
     const auto keys = co_await list_root_copies(bucket, get_roots_prefix(location.array_id, state.hold_id));
     CO_RETURN_IF_ERROR(keys.status());
     root = co_await read_newest_root_copy(bucket, location.array_id, state.hold_id, shard);
-    // The leader can have changed while the hold was pending.
+    // A shard keeps its view while its owner survives.
     const bool is_unique = std::ranges::count(*keys, shard, &RootCopyKey::shard) == 1;
     if (!root.ok() || (is_unique && root->view < catalog_view)) co_return root;
     co_return make_error(StatusCode::kFailedPrecondition,
@@ -60,7 +61,12 @@ Task<Result<SelectedRoot>> read_selected_root(Runtime bucket, const SelectedStat
     bool is_root_copy_absent = false;
     if (selected.accepts_view) {
         const RootCopyKey location{selected.catalog_state->catalog_root.array_id, kNoHold, shard};
-        const Result<Root> copy = co_await read_accepted_copy(bucket, location, selected.accepts_view);
+        // A shard's views ascend, so a higher key of an earlier view is from a fork.
+        const Epoch catalog_view = selected.catalog_state->catalog_root.epoch;
+        Result<Root> copy = co_await read_accepted_copy(
+            bucket, location, [&](Epoch view) { return view >= catalog_view && selected.accepts_view(view); });
+        if (absl::IsNotFound(copy.status()))
+            copy = co_await read_accepted_copy(bucket, location, selected.accepts_view);
         is_root_copy_absent = absl::IsNotFound(copy.status());
         if (!is_root_copy_absent) {
             CO_RETURN_IF_ERROR(copy.status());

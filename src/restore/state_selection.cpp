@@ -36,6 +36,11 @@ StateList list_states(std::span<const ArraySummary> copies) {
                          });
 }
 
+bool has_later_key(const CorruptObject& object, const StoredState& state) {
+    if (object.timeline_id && state.point_id) return RestorePointId{object.view, object.number} > *state.point_id;
+    return std::tuple(object.view, object.number) > state.catalog_root.get_version();
+}
+
 bool has_newer_root(const ArraySummary& copy, const ArraySummary& other) {
     return std::ranges::any_of(copy.root_copies, [&](const auto& entry) {
         const auto other_entry = other.root_copies.find(entry.first);
@@ -105,13 +110,21 @@ private:
                           array_id_, options);
     }
 
+    // Root copies of lower views are accepted.
+    // A shard keeps its view while its owner survives, and no root before format version 4 records the earlier views.
+    // The root copies of the data shards then belong to the catalog's root copy, but not necessarily to a hold.
+    Epoch get_first_known_view(const StoredState& head) const {
+        const bool has_catalog_copy = std::ranges::count(states_, kNoHold, &StoredState::hold_id) > 0;
+        return head.has_timelines() || has_catalog_copy ? *list_views(head).begin() : Epoch{};
+    }
+
     // A view after that of `head` can be a successor whose catalog was not uploaded, or a fork.
     Status check_root_copy_views(const StoredState& head, bool uses_root_copies) const {
         const std::set<Epoch> views = list_views(head);
+        const Epoch first_view = get_first_known_view(head);
         for (const ArraySummary& copy : copies_) {
             for (const auto& [shard, root] : copy.root_copies) {
-                const bool predates_history = head.has_timelines() && root.view < *views.begin();
-                if (root.view == Epoch{} || views.contains(root.view) || predates_history) continue;
+                if (root.view == Epoch{} || views.contains(root.view) || root.view < first_view) continue;
                 if (!uses_root_copies && root.view > *views.rbegin()) continue;
                 return make_error(StatusCode::kFailedPrecondition,
                                   "the root copy under {0} is not known to belong to timeline {1:016x}, which has the "
@@ -163,12 +176,18 @@ private:
             return has_name(state) && state.find_own_hold()->get_qualified_name() == hold->get_qualified_name();
         }));
         RETURN_IF_ERROR(check_hold_is_unambiguous(*hold, newest));
+        // A corrupt hold can have the same name.
+        const std::vector<std::string> corrupt_keys = list_corrupt_keys([&](const CorruptObject& object) {
+            return hold->name == selection_.hold_name && newest != nullptr &&
+                   object.key.starts_with(get_holds_prefix(array_id_)) && has_later_key(object, *newest);
+        });
         for (const ArraySummary& copy : copies_) {
             const StateList states = filter_states(list_states_in(copy), [&](const StoredState& state) {
                 return has_name(state) && (newest == nullptr || state.get_version() <= newest->get_version());
             });
             if (states.empty()) continue;
-            SelectedState& result = selected.emplace_back(copy).selected = {.hold = *hold};
+            SelectedState& result =
+                selected.emplace_back(copy).selected = {.hold = *hold, .corrupt_keys = corrupt_keys};
             for (const StoredState* state : states) {
                 if (newest != nullptr && state->hold_id == newest->hold_id &&
                     state->get_version() == newest->get_version())
@@ -179,12 +198,11 @@ private:
     }
 
     // Without --timeline, a corrupt manifest of an unknown timeline can be the newest one of another fork.
-    std::vector<std::string> list_corrupt_manifests(const StoredState& head, RestorePointId selected_id) const {
+    std::vector<std::string> list_corrupt_manifests(const StoredState& head, const StoredState& manifest) const {
         const std::map<TimelineId, Epoch> ancestors = graph_.list_ancestors(head);
         return list_corrupt_keys([&](const CorruptObject& object) {
             if (!object.timeline_id) return false;
-            return ancestors.contains(*object.timeline_id) ? RestorePointId{object.view, object.number} > selected_id
-                                                           : !selection_.timeline_id;
+            return ancestors.contains(*object.timeline_id) ? has_later_key(object, manifest) : !selection_.timeline_id;
         });
     }
 
@@ -229,7 +247,7 @@ private:
                                                     .base_state = *newest,
                                                     .follows_new_points = !selection_.timeline_id,
                                                     .has_later_shards = is_outdated,
-                                                    .corrupt_keys = list_corrupt_manifests(head, *newest->point_id)};
+                                                    .corrupt_keys = list_corrupt_manifests(head, *newest)};
             if (!selection_.skips_incomplete_points) continue;
             SelectedState& result = selected.back().selected;
             result.follows_new_points = false;
@@ -249,15 +267,17 @@ private:
         for (const StoredState* state : list_states(copies_)) {
             if (!graph_.is_ancestor(*state, head)) foreign_views.insert(state->catalog_root.epoch);
         }
-        return [views, foreign_views, has_timelines = head.has_timelines()](Epoch view) {
-            return views.contains(view) || (!foreign_views.contains(view) && (!has_timelines || view < *views.begin()));
+        return [views, foreign_views, first_view = get_first_known_view(head),
+                has_timelines = head.has_timelines()](Epoch view) {
+            const bool is_possible_successor =
+                !has_timelines && view > *views.rbegin() && !foreign_views.contains(view);
+            return views.contains(view) || view < first_view || is_possible_successor;
         };
     }
 
     Result<std::vector<ArraySummary>> select_root_copies(const StoredState& head) const {
-        const std::vector<std::string> corrupt_keys = list_corrupt_keys([&](const CorruptObject& object) {
-            return !object.timeline_id && std::tuple(object.view, object.number) > head.catalog_root.get_version();
-        });
+        const std::vector<std::string> corrupt_keys = list_corrupt_keys(
+            [&](const CorruptObject& object) { return !object.timeline_id && has_later_key(object, head); });
         const auto has_shard_roots = [](const StoredState& state) {
             return is_manifest(state) || state.hold_id != kNoHold;
         };

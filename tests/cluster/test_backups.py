@@ -68,6 +68,7 @@ def test_newest_shards_takes_a_shard_without_a_root_copy_from_the_last_manifest(
     for path in list_objects(cluster, f"{array_id}/roots/{shard:04x}/"):
         path.unlink()
     assert "All volumes are from one instant" in run_restore_command(replace_nodes(cluster)).stdout
+    assert not verify_bucket(cluster, "--newest-shards")["is_whole"]
     result = run_restore_command(cluster, "--newest-shards")
     assert f"root copy of shard {shard}" in result.stderr
     assert "do not share an instant" in result.stdout and "one instant" not in result.stdout

@@ -96,6 +96,32 @@ TEST_F(TimelineTest, LastHoldOfABackupIsUsedAlthoughEarlierManifestsHaveLaterTim
     expect_sequence({}, 2);
     expect_sequence({.hold_name = "nightly"}, 2);
     expect_sequence({.uses_newest_shards = true}, 2);
+
+    const std::string suffix = fmt::format("{:016x}", inspect_bucket().value().timeline_id);
+    for (auto& [key, object] : bucket.objects) {
+        if (key.ends_with(suffix)) object = Buffer::allocate_zeroed(100);
+    }
+    EXPECT_THAT(inspect_bucket({.hold_name = "nightly"}).value().omission.ToString(), HasSubstr(suffix));
+}
+
+TEST_F(TimelineTest, ForcedTakeoverRestartAndRestoreStartChildTimelines) {
+    TimelineId parent_id = inspect_bucket().value().timeline_id;
+    const auto expect_child_timeline = [&] {
+        context.wait_for(10s);
+        const std::vector<Timeline> timelines = inspect_bucket({array_id}).value().catalog_root.history.timelines;
+        EXPECT_EQ(timelines.at(timelines.size() - 2).id, std::exchange(parent_id, timelines.back().id));
+    };
+    const auto force_takeover = [](ControllerNode& node) -> Task<Status> {
+        node.force_takeover({ForceMode::kAcceptDataLoss});
+        co_return Status();
+    };
+    ASSERT_TRUE(context.try_run_task(array.controllers[1].call(force_takeover), 2s));
+    expect_child_timeline();
+    restart_all_nodes();
+    expect_child_timeline();
+    start_blank_drives();
+    ASSERT_EQ(run_restore(), Status());
+    expect_child_timeline();
 }
 
 // The backup has the root copies from before the hold was taken again, and then also a catalog from after its release.
@@ -176,6 +202,11 @@ TEST_F(TimelineTest, EarlierManifestReplacesAnIncompleteOneOnlyOnRequest) {
     bucket.objects.merge(backup);
     EXPECT_THAT(run_restore().ToString(), HasSubstr("--newest-complete"));
     expect_sequence({.skips_incomplete_points = true}, 1);
+
+    // Without any complete one, --accept-data-loss must get the newest.
+    bucket.objects.erase(bucket.objects.lower_bound(get_restore_points_prefix(array_id)));
+    delete_objects(get_strips_prefix(array_id));
+    EXPECT_EQ(inspect_bucket({.skips_incomplete_points = true}).value().shards[0].root.checkpoint.flushed_sequence, 2);
 }
 
 TEST_F(TimelineTest, OnlyAManifestIsReportedAsOneInstant) {
@@ -188,6 +219,25 @@ TEST_F(TimelineTest, OnlyAManifestIsReportedAsOneInstant) {
     convert_to_version_3(bucket.objects);
     EXPECT_EQ(inspect_bucket().value().instant_ms, std::nullopt);
     EXPECT_EQ(inspect_bucket({.hold_name = "nightly"}).value().instant_ms, std::nullopt);
+}
+
+TEST_F(TimelineTest, ShardsThatKeepTheirViewInAFailoverAreNoFork) {
+    create_hold();
+    for (SimulatedController& controller : array.controllers) {
+        controller.crash(CrashMode::kKill);
+        context.wait_for(10s);
+        controller.start();
+        context.wait_for(20s);
+    }
+    write_volume("v0");
+    context.wait_for(10s);
+    stop_all_nodes();
+    for (const bool is_version_3 : {false, true}) {
+        if (is_version_3) convert_to_version_3(bucket.objects);
+        expect_sequence({}, 1);
+        expect_sequence({.hold_name = "nightly"}, 0);
+        expect_sequence({.timeline_id = inspect_bucket().value().timeline_id, .uses_newest_shards = true}, 1);
+    }
 }
 
 class ForkTest : public TimelineTest {

@@ -49,7 +49,7 @@ def detect_fault():
         shutil.rmtree(production.directory / name)
         (WORK_DIRECTORY / name).rename(production.directory / name)
     production.delete_keys(production.list_keys(f"{array_id}/roots/") + production.list_keys(f"{array_id}/points/"))
-    production.start_copied_drives()
+    start_all_nodes(production)
     for _ in range(5):
         follower = find_follower(production, array_id)
         production.kill_nodes(follower)

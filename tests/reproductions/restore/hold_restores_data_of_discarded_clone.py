@@ -30,7 +30,7 @@ def run_and_discard_clone(array):
     for name in array.list_drives():
         (array.directory / name).rename(original_directory / name)
         subprocess.run(["cp", "-a", "--sparse=always", original_directory / name, array.directory], check=True)
-    array.start_copied_drives()
+    start_all_nodes(array)
     # A takeover gives the clone higher epochs than the original has after one start.
     array.kill_nodes(*CONTROLLERS)
     array.start_controllers()

@@ -112,18 +112,6 @@ class Array:
             "both controllers serve",
         )
 
-    def start_copied_drives(self):
-        """Starts every node, and accepts log devices that are copies."""
-
-        def force_takeover():
-            self.run_cli("controller", "force-takeover", "--accept-data-loss", check=False)
-            status = self.get_status()
-            return status and status["is_serving"] and status["health"] != "stalled"
-
-        self.start_nodes(*self.list_drives(), *CONTROLLERS)
-        wait_until(force_takeover, "the array serves from the copies")
-        self.wait_until_healthy()
-
     def set_config_value(self, key, value):
         """value=None removes the key."""
         text = re.sub(rf"(?m)^{re.escape(key)} = .*\n", "", self.config_path.read_text())
