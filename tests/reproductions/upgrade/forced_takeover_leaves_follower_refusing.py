@@ -21,7 +21,7 @@ def force_and_list_offline_volumes(array, volumes):
 
 def detect_bug():
     array = Array()
-    array.start_cluster("log.device_size=32MiB")
+    array.start_cluster("log.device_size=32MiB", "store.flush_age=30s")
     volumes = array.create_volumes(8, MIB)
     for volume in volumes:  # The first connection changes the catalog.
         volume.write_data(0, os.urandom(4096))

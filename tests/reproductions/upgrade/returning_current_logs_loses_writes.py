@@ -16,7 +16,7 @@ from upgrade_support import (CONTROLLERS, IS_CONTROL, MIB, Array, find_node, fin
 
 def detect_bug():
     array = Array()
-    array.start_cluster("log.device_size=32MiB")
+    array.start_cluster("log.device_size=32MiB", "store.flush_age=30s")
     volumes = array.create_volumes(16, MIB)
     assert array.wait_until_healthy()
     log_paths = {name: array.directory / find_node(array.read_config(), name)["log_path"]
