@@ -23,7 +23,7 @@ Result<std::string> describe_identity(const fs::path& path) {
     if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &status) != 0)
         return make_system_error(errno, "cannot examine {}", path.string());
     const std::optional<fs::path> directory = find_sysfs_directory(path);
-    const std::string serial_numbers = directory ? read_serial_numbers(*directory) : "";
+    std::string serial_numbers = directory ? read_serial_numbers(*directory) : "";
     if (S_ISBLK(status.stx_mode)) return serial_numbers;
     return fmt::format("{}inode {} created {}.{}", serial_numbers, status.stx_ino, status.stx_btime.tv_sec,
                        status.stx_btime.tv_nsec);
