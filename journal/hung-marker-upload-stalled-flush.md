@@ -10,3 +10,9 @@
 - **Cost.** If the original of such a token takes effect late, the drives audit the bucket once more.
 - **Rejected.** A timeout for these PUTs: on a bucket slower than the timeout, no token would ever be written.
 - **Test.** `BucketWaitTest.FlushResumesInAnEmptiedBucketWhileTheNewMarkerOrTokenHangs`.
+
+## The same after a rollback
+
+Seed 8003047 of `6f1eb4f`: the renewal of a token hung, and the bucket was then rolled back. The controller abandoned such an upload only
+if the token was absent. It now also does if the token is older than the one that the nodes expect.
+The test is `BucketWaitTest.FlushResumesAfterARollbackWhileATokenUploadHangs`.

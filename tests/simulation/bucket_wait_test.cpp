@@ -67,6 +67,21 @@ TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileATokenUploadHangs) {
     expect_no_violation({.steps = steps, .flush_age = 100ms});
 }
 
+TEST(BucketWaitTest, FlushResumesAfterARollbackWhileATokenUploadHangs) {
+    const auto steps = [](Script& script) {
+        SimulatedBucket& bucket = script.context.simulation.get_bucket();
+        script.crash_controller(1);
+        script.wait_for(5s);
+        const SimulatedBucket::Objects earlier_objects = bucket.objects;
+        script.wait_for(5s);
+        bucket.request_faults.push_back({.operation = kPut, .key_substring = "/tokens/0"});
+        ASSERT_TRUE(script.context.wait_until([&] { return bucket.request_faults.empty(); }, 5s));
+        bucket.objects = earlier_objects;
+        expect_current_restore_point(script);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 100ms});
+}
+
 TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileTheNewMarkerOrTokenHangs) {
     for (const char* key_substring : {"/marker", "/tokens/0"}) {
         SCOPED_TRACE(key_substring);

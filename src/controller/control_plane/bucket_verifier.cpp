@@ -346,12 +346,12 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     needs_new_history_ = false;
 }
 
-// No upload counts while the token is absent, so its replacement must not wait for a request that hangs.
+// No upload counts while the token is absent or outdated, so its replacement must not wait for a request that hangs.
 Task<> BucketVerifier::wait_for_token_loss(ArrayId array_id) {
     while (true) {
         co_await sleep_for(kRoundInterval);
         const Result<View> view = co_await read_bucket_token(runtime_, {array_id, index_});
-        if (view.ok() && !*view) co_return;
+        if (view.ok() && (!*view || (*view)->serial_number < announced_serial_number_)) co_return;
     }
 }
 
