@@ -443,6 +443,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     CO_RETURN_IF_ERROR((co_await select_successor(bucket, selected)).status());
     std::set<std::pair<ShardId, SegmentId>> verified_segments;
     std::optional<RestorePoint> newest_incomplete_point;
+    uint64_t previous_missing_count = UINT64_MAX;
     // A running array deletes the objects of a manifest only after it has uploaded a later one.
     for (int change_count = 0; change_count < kMaxManifestChangeCount;) {
         Result<RestorePoint> point = co_await load_catalog(bucket, config, selected);
@@ -464,6 +465,9 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         const Result<bool> has_successor = co_await select_successor(bucket, selected);
         CO_RETURN_IF_ERROR(has_successor.status());
         if (!*has_successor) co_return point;
+        // A busy array replaces its segments faster than their data is read.
+        if (options.reads_data && point->count_missing_strips() > previous_missing_count / 2) break;
+        previous_missing_count = point->count_missing_strips();
         ++change_count;
     }
     co_return make_error(StatusCode::kAborted,

@@ -27,6 +27,7 @@ def detect_fault():
     array.set_denials([])
     array.run_cli("volume", "delete", "orders")
     array.create_volumes("orders", size="2MiB")
+    array.run_cli("host", "clear-sessions", "127.0.0.1")
     contents = array.fill_volumes(2 * MIB, ["ledger", "orders"])
     acknowledgment_time = datetime.datetime.now(datetime.timezone.utc)
     print("the writes were acknowledged before", acknowledgment_time.isoformat())

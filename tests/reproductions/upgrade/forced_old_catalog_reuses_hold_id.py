@@ -1,27 +1,23 @@
 """After the advised forced takeover of an old catalog, a new hold restores the data of an earlier, lost hold.
 
-Trigger: the log devices of drive group 0 are copied, and hold `monday` is created while uploads of root copies fail.
+Trigger: the log devices of drive group 0 are copied, and hold `monday` is created. Later root copies are lost.
 After a power cut, drive group 0 starts on the copies, and `status` advises `force-takeover`. All volumes are then
 overwritten, and hold `tuesday` is created, verified and restored.
 
 Expected: the restore has every write that was acknowledged before `array hold tuesday`.
 --control does not create `monday`, and creates a host instead.
 """
-import json
 import os
 import shutil
 import signal
 import time
-import urllib.request
 
 from upgrade_support import (CONTROLLERS, IS_CONTROL, MIB, Array, find_node, find_read_failures, get_drive_names,
                              log_message, run_main, wait_until)
 
 
-def set_bucket_denials(array, rules):
-    url = array.read_config()["object_store"]["endpoint"] + "/?denials"
-    request = urllib.request.Request(url, json.dumps(rules).encode(), method="PUT")
-    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10).close()
+def list_unheld_states(array):
+    return [path for name in ["roots", "points"] for path in array.directory.glob(f"object-store/[0-9a-f]*+{name}+*")]
 
 
 def detect_bug():
@@ -35,13 +31,19 @@ def detect_bug():
     for path in log_paths:
         shutil.copy(path, f"{path}.old")
     names = CONTROLLERS + get_drive_names(14)
-    set_bucket_denials(array, [{"operations": ["PUT"], "prefix": array.get_status()["array_id"] + "/roots/"}])
+    array.stop_nodes("object-store")
+    old_objects = {path: path.read_bytes() for path in list_unheld_states(array)}
+    array.start_nodes("object-store")
     array.run_cli(*(["host", "add", "db", "--address", "192.0.2.5"] if IS_CONTROL else ["array", "hold", "monday"]))
     time.sleep(3)  # The drives store each drive group's latest change within about 2 s.
     for name in names:
         array.signal_node(name, signal.SIGKILL)
-    array.stop_nodes(*names)
-    set_bucket_denials(array, [])
+    array.stop_nodes(*names, "object-store")
+    for path in list_unheld_states(array):
+        path.unlink()
+    for path, data in old_objects.items():
+        path.write_bytes(data)
+    array.start_nodes("object-store")
     for path in log_paths:
         os.rename(f"{path}.old", path)
     array.start_nodes(*reversed(names))
@@ -56,7 +58,7 @@ def detect_bug():
     log_message(array.run_cli("array", "verify", "--bucket-only", "--hold", hold_name).stdout, array.describe_status())
     array.stop_nodes(*names)
     array.start_nodes(*get_drive_names(14), options=["--wipe"])
-    options = ["--replace-source", "--config", array.config_path, "--hold", "tuesday"]
+    options = ["--replace-source", "--config", array.config_path, "--hold", hold_name]
     log_message(array.run_binary("array", "restore", *options).stdout)
     array.start_nodes(*CONTROLLERS)
     failures = find_read_failures(volumes)
