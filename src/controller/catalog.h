@@ -49,9 +49,8 @@ struct Volume {
     SpaceLimits space_limits;
     bool has_revoked_grant = false;  // A host has lost a grant of it, so its later grants need a version.
 
-    // Only from format version 3, whose holds have the catalog of their activation: those with a lower id were created
-    // before the deletion of this volume.
-    HoldId legacy_hold_id_limit = kNoHold;
+    // The holds that were pending at the deletion of this volume. They include it, even if their marker is later.
+    std::vector<HoldId> pending_hold_ids;
 
     bool is_snapshot() const { return generation != kHeadGeneration; }
     VolumeView get_view() const { return {branch == kNoBranch ? BranchId{id} : branch, generation}; }
@@ -60,7 +59,7 @@ struct Volume {
 
     VDARRAY_TAGGED_FIELDS(id, name, volume_group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
                           client_generations, kSinceVersion4, branch, generation, origin_generation, origin_name,
-                          space_limits, has_revoked_grant, legacy_hold_id_limit)
+                          space_limits, has_revoked_grant, pending_hold_ids)
 };
 
 // A deleted volume that has not been purged. Its snapshots and grants remain in the catalog, without effect.
@@ -267,6 +266,8 @@ struct Catalog {
     // The ancestors that have the same host-visible identifiers.
     std::vector<ArrayId> list_conflicting_arrays() const;
     bool is_hold_pending(HoldId id) const { return holds.contains(id) && holds.at(id).state == HoldState::kPending; }
+    // True if `volume` is deleted, and must not be dropped yet because a pending hold includes it.
+    bool is_kept_for_hold(const Volume& volume) const;
     // Load balancing then moves no shard, because the hold would need a new marker.
     bool has_pending_hold() const;
     // These omit volumes that are being deleted.

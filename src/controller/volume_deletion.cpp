@@ -26,7 +26,10 @@ std::optional<Volume> extract_recoverable_volume(Catalog& catalog, VolumeId id) 
     return volume;
 }
 
-void release_name(Catalog& catalog, const Volume& volume) {
+void start_deletion(Catalog& catalog, Volume& volume) {
+    for (const auto& [hold_id, hold] : catalog.holds) {
+        if (hold.state == HoldState::kPending) volume.pending_hold_ids.push_back(hold_id);
+    }
     erase_id_sessions(catalog, volume);
     revoke_snapshots(catalog, [&](const Volume& snapshot) { return snapshot.name.starts_with(volume.name + '@'); });
 }
@@ -36,7 +39,7 @@ void release_name(Catalog& catalog, const Volume& volume) {
 void delete_volume(Catalog& catalog, VolumeId id, uint64_t time_ms) {
     const Volume* volume = catalog.find_volume(id);
     if (volume == nullptr) return;
-    release_name(catalog, catalog.volumes.at(id));
+    start_deletion(catalog, catalog.volumes.at(id));
     catalog.recoverable_volumes.push_back({*volume, time_ms});
     catalog.volumes.erase(id);
     if (catalog.recoverable_volumes.size() > kMaxRecoverableVolumeCount) {
@@ -46,7 +49,7 @@ void delete_volume(Catalog& catalog, VolumeId id, uint64_t time_ms) {
 
 void purge_volume(Catalog& catalog, VolumeId id) {
     if (catalog.find_volume(id) != nullptr) {
-        release_name(catalog, catalog.volumes.at(id));
+        start_deletion(catalog, catalog.volumes.at(id));
     } else if (std::optional<Volume> deleted = extract_recoverable_volume(catalog, id)) {
         catalog.volumes[id] = *std::move(deleted);
     } else {
@@ -100,6 +103,7 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
     const VolumeId volume_id = (*deleted)->volume.id;
     Volume& volume = catalog.volumes[volume_id] = *extract_recoverable_volume(catalog, volume_id);
     volume.name = new_name;
+    volume.pending_hold_ids.clear();
     // Each grant begins anew, so that the requests from before the deletion remain refused.
     for (auto& [host_name, host] : catalog.hosts) {
         if (!std::ranges::binary_search(host.granted_volumes, volume_id)) continue;
@@ -112,7 +116,7 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
 std::set<VolumeId> list_removable_volumes(const Catalog& catalog) {
     std::set<VolumeId> ids;
     for (const Volume* volume : list_volume_entries(catalog)) {
-        if (volume->is_deleting) ids.insert(volume->id);
+        if (volume->is_deleting && !catalog.is_kept_for_hold(*volume)) ids.insert(volume->id);
     }
     return ids;
 }

@@ -23,6 +23,9 @@ public:
         for (const RecoverableVolume& deleted : catalog.recoverable_volumes) record_volume_group(deleted.volume);
         for (const auto& [id, volume] : catalog.volumes) {
             if (!volume.is_deleting) record_volume(volume);
+            // A restore of the hold has this volume together with the later members of its volume group.
+            if (!volume.volume_group.empty() && catalog.is_kept_for_hold(volume))
+                volume_group_shards_.try_emplace(volume.volume_group, volume.shard);
         }
     }
 

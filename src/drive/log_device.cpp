@@ -65,6 +65,8 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
     ++superblock_.boot_number;
     superblock_.durable_position = superblock_.boot_position;
     co_await stored_superblock_.wait_until_durable(store_superblock());
+    if (LogHead* head = disk_.get_external_head(); head != nullptr && head->device_id != superblock_.device_id)
+        *head = {superblock_.device_id, superblock_.log_generation};
     durable_tail_position_ = superblock_.tail_position;
     writer_.emplace(executor_, ring_, metrics_, superblock_.boot_position);
     scope_.spawn(store_positions_periodically());
@@ -73,8 +75,9 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
 Task<Status> LogDevice::load_superblock(uint32_t drive_index, Random& random) {
-    CO_RETURN_IF_ERROR(co_await check_no_foreign_signature(disk_));
+    Future<Status> signature_check = start_task(scope_, check_no_foreign_signature(disk_));
     Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
+    CO_RETURN_IF_ERROR(co_await signature_check);
     if (superblock.ok()) {
         superblock_ = *std::move(superblock);
         if (superblock_.disk_id == 0) move_legacy_token_serial_numbers(superblock_);

@@ -310,12 +310,19 @@ Task<Result<InspectedShard>> inspect_shard(const InspectionContext& context, Sha
 // Undoes the deletions that followed the creation of hold `id`. A later volume of the same name gets its id as a
 // suffix.
 void revive_kept_volumes(Catalog& catalog, HoldId id) {
+    for (RecoverableVolume& deleted : std::exchange(catalog.recoverable_volumes, {})) {
+        if (std::ranges::count(deleted.volume.pending_hold_ids, id) > 0) {
+            catalog.volumes[deleted.volume.id] = deleted.volume;
+        } else {
+            catalog.recoverable_volumes.push_back(std::move(deleted));
+        }
+    }
     std::set<std::string> names;
     std::vector<Volume*> duplicates;
     for (auto& [volume_id, volume] : catalog.volumes) {
-        if (id < volume.legacy_hold_id_limit) {
+        if (std::ranges::count(volume.pending_hold_ids, id) > 0) {
             volume.is_deleting = false;
-            volume.legacy_hold_id_limit = kNoHold;
+            volume.pending_hold_ids.clear();
         }
         if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
     }
@@ -424,7 +431,7 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
     const ArrayId array_id = state.catalog_root.array_id;
     Result<Catalog> catalog = decode_catalog(state.catalog_root.checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
-    if (selected.hold && !state.point_id) revive_kept_volumes(*catalog, state.hold_id);
+    if (selected.hold) revive_kept_volumes(*catalog, state.hold_id);
     if (catalog->topology.drives.empty()) {
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array_id, config.get_drive_group_count()));
         catalog->topology =
@@ -540,6 +547,8 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     }
     CO_RETURN_IF_ERROR((co_await select_successor(bucket, selected)).status());
     std::set<std::pair<ShardId, SegmentId>> verified_segments;
+    std::optional<RestorePoint> newest_incomplete_point;
+    uint64_t previous_missing_count = UINT64_MAX;
     // A running array deletes the objects of a manifest only after it has uploaded a later one.
     for (int change_count = 0; change_count < kMaxManifestChangeCount;) {
         Result<RestorePoint> point = co_await load_catalog(bucket, config, selected);
@@ -556,13 +565,18 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;
         if (lacks_data && !selected.earlier_manifests.empty()) {
+            if (!newest_incomplete_point) newest_incomplete_point = *std::move(point);
             selected.catalog_state = selected.base_state = selected.earlier_manifests.back();
             selected.earlier_manifests.pop_back();
             continue;
         }
+        if (lacks_data && newest_incomplete_point) co_return *std::move(newest_incomplete_point);
         const Result<bool> has_successor = co_await select_successor(bucket, selected);
         CO_RETURN_IF_ERROR(has_successor.status());
         if (!*has_successor) co_return point;
+        // A busy array replaces its segments faster than their data is read.
+        if (options.reads_data && point->count_missing_strips() > previous_missing_count / 2) break;
+        previous_missing_count = point->count_missing_strips();
         ++change_count;
     }
     co_return make_error(StatusCode::kAborted,

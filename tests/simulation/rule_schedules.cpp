@@ -118,14 +118,14 @@ void lose_the_only_holder_of_a_catalog_update(Script& script) {
     const auto call = [&](ControllerIndex controller, auto function) {
         const auto catalog =
             *script.context.try_run_task(array.controllers[controller].call(function), Script::kStepTimeout);
-        return catalog && catalog->ok() ? (**catalog)->version : 0;
+        return catalog && catalog->ok() ? (**catalog)->next_volume_id : 0;
     };
-    const uint64_t updated_version = call(0, [update](ControllerNode& node) { return node.update_catalog(update); });
+    const uint64_t next_volume_id = call(0, [update](ControllerNode& node) { return node.update_catalog(update); });
     script.crash_controller(0);
     script.restart_drives({0}, kBlank);
     script.read(script.connect(1));
-    if (call(1, [](ControllerNode& node) { return node.read_catalog(); }) < updated_version) {
-        script.context.abort_run("catalog", fmt::format("version {} was lost", updated_version));
+    if (call(1, [](ControllerNode& node) { return node.read_catalog(); }) < next_volume_id) {
+        script.context.abort_run("catalog", fmt::format("the update to next_volume_id={} was lost", next_volume_id));
     }
 }
 
@@ -282,7 +282,12 @@ void forward_a_write_after_the_session_ended(Script& script) {
     script.read(owner_connection);
 }
 
+// No restore point retains the strip, because an earlier one cannot be published.
 void restore_right_after_a_deletion(Script& script) {
+    script.context.simulation.get_bucket().faults.denials = {
+        {.operation = ObjectOperation::kPut, .prefix = get_restore_points_prefix(script.scenario.array_id)}};
+    script.write(script.connect(1, /*shard=*/1));
+    script.wait_for(1s);
     const auto& objects = script.context.simulation.get_bucket().objects;
     RecordedConnection* connection = script.connect(0);
     script.write(connection);
@@ -291,7 +296,7 @@ void restore_right_after_a_deletion(Script& script) {
     script.write(connection);
     script.context.wait_until([&] { return !objects.contains(strip); }, 60s);
     script.wait_for(20ms);
-    expect_restore(script.scenario, /*is_flushed=*/false);
+    expect_restore(script.scenario, {.source = {.uses_newest_shards = true}}, Instant::min());
 }
 
 void retry_a_forwarded_write_that_was_overwritten(Script& script) {
@@ -466,7 +471,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",
-                      {.steps = restore_right_after_a_deletion, .flush_age = 100ms}),
+                      {.steps = restore_right_after_a_deletion, .shard_count = 2, .flush_age = 100ms}),
         make_random(RULE(PublishOnlyCommittedFloor), "live copies"),
         make_directed(RULE(WaitForSilentDrives), "I/O error",
                       {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),

@@ -20,12 +20,14 @@ def detect_fault():
     array.fill_volumes(volumes=["ledger", "orders"])
     array.wait_until_restorable()
     if not IS_CONTROL:
-        array.set_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/", "effect": "hang"}])
+        array.set_denials([{"operations": ["PUT"], "prefix": f"{array_id}/{prefix}", "effect": "hang"}
+                           for prefix in ["roots/ffff/", "points/"]])
     array.run_cli("volume", "resize", "ledger", "--size", "2MiB")
     time.sleep(0.5)
     array.set_denials([])
     array.run_cli("volume", "delete", "orders")
     array.create_volumes("orders", size="2MiB")
+    array.run_cli("host", "clear-sessions", "127.0.0.1")
     contents = array.fill_volumes(2 * MIB, ["ledger", "orders"])
     acknowledgment_time = datetime.datetime.now(datetime.timezone.utc)
     print("the writes were acknowledged before", acknowledgment_time.isoformat())
@@ -34,7 +36,7 @@ def detect_fault():
 
     array.kill_all_nodes()
     array.start_blank_drives()
-    result = array.restore_array("--json", check=False)
+    result = array.restore_array("--newest-shards", "--json", check=False)
     if result.returncode != 0:
         print_result("array restore", result)
         return False

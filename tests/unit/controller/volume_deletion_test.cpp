@@ -71,6 +71,15 @@ TEST_F(VolumeDeletionTest, FamilyIsDroppedOnlyWithItsLastVolume) {
                 ElementsAre(testing::Field(&DeletedVolume::id, kData)));
 }
 
+TEST_F(VolumeDeletionTest, PendingHoldKeepsAVolumeThatIsDeletedAndThenPurged) {
+    catalog.holds[1] = {"nightly"};
+    delete_volume(catalog, kData, kTimeMs);
+    purge_volume(catalog, kData);
+    EXPECT_THAT(list_removable_volumes(catalog), IsEmpty());
+    catalog.holds[1].state = HoldState::kActive;
+    EXPECT_THAT(list_removable_volumes(catalog), ElementsAre(kData));
+}
+
 TEST_F(VolumeDeletionTest, UndeleteDoesNotReviveAnEarlierRequest) {
     ASSERT_EQ(set_grants(catalog, "db", {"data"}, true), Status());
     const uint64_t request_version = ++catalog.version;
