@@ -220,19 +220,12 @@ TEST_F(StoreSnapshotTest, ForcedTakeoverPrunesNoVolumeOrCloneOfTheLostCatalog) {
     expect_range({BranchId{kVolume + 1}}, 0, kBlockCount, 2);
 }
 
-TEST_F(StoreSnapshotTest, DiscardsThatAddUpToTheAddressRangeDropNothing) {
-    constexpr uint64_t kDiscardCount = 4;
+TEST_F(StoreSnapshotTest, DiscardOfTheWholeAddressRangeKeepsSnapshots) {
     write_range(kBranch, 0, kBlockCount, 1);
+    const VolumeView snapshot = catalog->take_snapshot(kBranch);
+    harness->apply_record(Operation::kZeroRange, kBranch, 0, kMaxAddressableVolumeSize);
     finish_background_work();
-    // A merge of a tier puts them into one run.
-    for (uint64_t index = 0; index < 12; ++index) {
-        if (index < kDiscardCount)
-            harness->apply_record(Operation::kZeroRange, kVolume, kGiB, kMaxAddressableVolumeSize / kDiscardCount);
-        write_range(kBranch, 0, 1, 1);
-        catalog->take_snapshot(kBranch);
-    }
-    finish_background_work();
-    expect_range({kBranch}, 0, kBlockCount, 1);
+    expect_range(snapshot, 0, kBlockCount, 1);
 }
 
 TEST_F(StoreSnapshotTest, CapturedCheckpointHasTheDatasetsThatAreRemovedBeforeItsFlush) {
