@@ -131,3 +131,9 @@ One run each. The first four shared an array.
 | `backlog-stalled-nvme` (reads) | 1.16 | 1.36 | 0.01 |
 
 The first row had one second with a p99 of 8 to 10 ms. The probes start while the backlog's first 512 MiB arrive, which may be the cause.
+
+## The size of a bulk send
+
+The figures above are for sends of up to 2 MiB. A revocation cannot take back a send in flight, and promises to leave at most 1 MiB of output,
+so the limit is now 704 KiB, which leaves room for the rest of a 256 KiB chunk. Resetting the connection instead would make QEMU reconnect.
+The effect on throughput has not been measured.

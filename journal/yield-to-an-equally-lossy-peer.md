@@ -12,3 +12,10 @@ yielded within 3 s.
 **Cost.** A peer that has recovered counts as late until every drive's report says so.
 
 **Test.** `SlowLinkTest.OutdatedReportOfAnEquallyLossyPeerCausesNoTakeover`.
+
+## On saturated links
+
+With both controllers limited to 20 Mbit/s, every drive's report of the peer was over 1 s old, and 8 of 300 seeds yielded. Each controller now
+repeats the last figure that it received. Unless the peer's report shows that it has seen this controller late, the comparison takes 12
+heartbeats instead of 4. Then 2 of 300 seeds failed, 19 and 53, in which the report was over 2 s old. We did not make the wait unbounded,
+because a controller whose input alone is saturated would then never yield. The test is `SlowLinkTest.ReportThatASaturatedLinkDelaysCausesNoTakeover`.

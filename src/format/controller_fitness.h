@@ -20,9 +20,10 @@ struct Lateness {
     // Of the heartbeat intervals, those in which a thread ran late or a drive's reply was late. The two worst drives of
     // each drive group do not count.
     uint8_t late_percentage = 0;
-    uint8_t cpu_wait_percentage = 0;  // Of the control thread's time.
+    uint8_t cpu_wait_percentage = 0;       // Of the control thread's time.
+    uint8_t observed_peer_percentage = 0;  // The peer's late_percentage as last received, which dates these figures.
 
-    VDARRAY_FIELDS(late_percentage, cpu_wait_percentage)
+    VDARRAY_FIELDS(late_percentage, cpu_wait_percentage, observed_peer_percentage)
 };
 
 // An ineligible controller serves only if its peer is ineligible too.

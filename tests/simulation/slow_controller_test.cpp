@@ -34,6 +34,12 @@ INSTANTIATE_TEST_SUITE_P(Faults, SlowControllerTest,
                          testing::PrintToStringParamName());
 
 // About 1 in 70 runs has an outdated report of the peer with the lowest age.
+TEST(SlowLinkTest, ReportThatASaturatedLinkDelaysCausesNoTakeover) {
+    for (const uint64_t seed : {71, 95, 96})
+        EXPECT_EQ(run_seed(seed, make_both_slow_options({.network = {.bandwidth = 2'500'000}})).violation, std::nullopt)
+            << "seed " << seed;
+}
+
 TEST(SlowLinkTest, OutdatedReportOfAnEquallyLossyPeerCausesNoTakeover) {
     const RunOptions options = make_both_slow_options({"Loss30Percent", {.loss_probability = 0.3}});
     for (uint64_t seed = 2; seed <= 60; ++seed) EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << seed;

@@ -457,7 +457,9 @@ void Coordinator::assess_fitness(bool may_serve) {
          .was_recently_late = speed_.was_recently_late(),
          .may_be_catching_up = speed_.may_be_catching_up()});
     drives_.set_partial_fitness(fitness_.get_partial_fitness());
-    drives_.set_lateness(speed_.get_lateness());
+    Lateness lateness = speed_.get_lateness();
+    lateness.observed_peer_percentage = peer.lateness.late_percentage;
+    drives_.set_lateness(lateness);
     if (is_eligible(get_peer_fitness())) speed_.record_peer_lateness(peer.lateness);
     speed_.set_load_test_enabled(fitness_.get_fitness() == Fitness::kSlow &&
                                  is_rule_enabled(Rule::kTestSpeedBeforeFailback));
