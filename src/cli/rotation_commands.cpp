@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/api_command.h"
 #include "cli/output.h"
 #include "common/units.h"
@@ -10,7 +12,7 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kKeyFileTimeout = 2s;  // Controllers read the file every second.
+constexpr Duration kKeyFileDelay = 2s;  // Controllers read the file every second.
 constexpr Duration kActivationTimeout = 1min;
 
 // Returns the `encryption` member of the status once it satisfies `predicate`.
@@ -24,14 +26,9 @@ std::optional<Json> wait_for_encryption_status(const AdminClient& client, const 
     return wait_until(is_satisfied, timeout, 50ms) ? std::make_optional(encryption) : std::nullopt;
 }
 
-bool is_new_key_installed(const Json& encryption) {
-    const Json& ids = encryption.at("newest_key_ids");
-    return !ids.at(0).is_null() && ids.at(0) == ids.at(1) && ids.at(0) != encryption.at("key_id");
-}
-
 Result<Json> rotate_key(const AdminClient& client, bool is_forced) {
-    // After a timeout, the refusal of the request gives the cause.
-    wait_for_encryption_status(client, is_new_key_installed, kKeyFileTimeout);
+    // The file that the controllers last read can end with another unused key, which the operator is about to remove.
+    std::this_thread::sleep_for(kKeyFileDelay);
     const Result<Json> reply =
         client.call("POST", is_forced ? "/v1/array/rotate-key?force=true" : "/v1/array/rotate-key");
     RETURN_IF_ERROR(reply.status());

@@ -22,6 +22,8 @@ struct SelectedState {
     // The manifest or hold that provides the shards' roots, unless their root copies are later.
     std::optional<StoredState> base_state;
     std::vector<StoredState> earlier_manifests;  // Oldest first. See ArraySelection::skips_incomplete_points.
+    // The catalog of each bucket's newest descendant of `catalog_state`, oldest first. For keys and revoked tokens.
+    std::vector<Catalog> later_catalogs;
     std::optional<Hold> hold;
     // True if a root copy of that view belongs to the selected timeline. Null if no root copy is used.
     std::function<bool(Epoch)> accepts_view;

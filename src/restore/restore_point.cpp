@@ -403,7 +403,7 @@ void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog) {
     });
 }
 
-// The newest catalog has every earlier data key, so the current key restores a state from before a rotation.
+// A later catalog has every earlier data key, so the current key restores a state from before a rotation.
 Status load_data_keys(RestorePoint& point, const ArraySummary& array, const KeyList& keys) {
     EncryptionState& state = point.catalog.encryption;
     PlaintextStage stage = state.plaintext_stage;
@@ -411,9 +411,9 @@ Status load_data_keys(RestorePoint& point, const ArraySummary& array, const KeyL
         stage = state.can_hold_have_plaintext(point.hold->catalog_version) ? PlaintextStage::kInSegments
                                                                            : PlaintextStage::kNone;
     }
-    if (!unwrap_data_keys(state, keys).ok() && array.catalog.ok() &&
-        array.catalog->encryption.data_key_count > state.data_key_count) {
-        state = array.catalog->encryption;
+    for (const Catalog& later : array.selected.later_catalogs) {
+        if (!unwrap_data_keys(state, keys).ok() && later.encryption.data_key_count > state.data_key_count)
+            state = later.encryption;
     }
     state.plaintext_stage = stage;
     Result<KeyList> data_keys = unwrap_data_keys(state, keys);
@@ -555,7 +555,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         CO_RETURN_IF_ERROR(point.status());
         point->bucket = array.bucket;
         CO_RETURN_IF_ERROR(load_data_keys(*point, array, config.encryption.keys));
-        if (array.catalog.ok()) remove_revoked_tokens(point->catalog, *array.catalog);
+        for (const Catalog& later : array.selected.later_catalogs) remove_revoked_tokens(point->catalog, later);
         auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments});
         CO_RETURN_IF_ERROR(shards.status());
         point->shards = *std::move(shards);

@@ -75,6 +75,20 @@ public:
         return uses_root_copies ? select_root_copies(*head) : select_manifest(*head);
     }
 
+    std::vector<Catalog> list_later_catalogs(const StoredState& selected) const {
+        const auto is_descendant = [&](const StoredState& state) { return graph_.is_ancestor(selected, state); };
+        StateList states;
+        for (const ArraySummary& copy : copies_) {
+            if (const StoredState* newest = find_newest_state(filter_states(list_states_in(copy), is_descendant)))
+                states.push_back(newest);
+        }
+        std::ranges::sort(states, {}, &StoredState::get_version);
+        std::vector<Catalog> catalogs;
+        for (const StoredState* state : states)
+            catalogs.push_back(decode_catalog(state->catalog_root.checkpoint.state).value());
+        return catalogs;
+    }
+
 private:
     StateList list_states_in(const ArraySummary& copy) const {
         StateList states;
@@ -309,7 +323,14 @@ private:
 }  // namespace
 
 Result<std::vector<ArraySummary>> select_state(std::span<const ArraySummary> copies, const ArraySelection& selection) {
-    return StateSelector(copies, selection).select_copies();
+    StateSelector selector(copies, selection);
+    Result<std::vector<ArraySummary>> selected = selector.select_copies();
+    RETURN_IF_ERROR(selected.status());
+    for (ArraySummary& copy : *selected) {
+        if (const std::optional<StoredState>& state = copy.selected.catalog_state)
+            copy.selected.later_catalogs = selector.list_later_catalogs(*state);
+    }
+    return selected;
 }
 
 }  // namespace vdarray
