@@ -94,9 +94,11 @@ void check_restore_point(HealthAssessment& assessment) {
     report.is_restore_point_known = has_known_age(assessment.status.catalog_shard) &&
                                     !assessment.status.shards.empty() &&
                                     std::ranges::all_of(assessment.status.shards, has_known_age);
+    // A restore point for a catalog change waits for the flush of earlier writes.
+    const bool needs_flush = std::ranges::any_of(assessment.status.shards,
+                                                 [](const ShardStatus& shard) { return shard.restore_point_age > 0s; });
     report.is_restore_point_stale =
-        report.restore_point_age > assessment.config.store.flush_age + kRestorePointMargin ||
-        assessment.status.catalog_shard.restore_point_age > kRestorePointMargin;
+        report.restore_point_age > (needs_flush ? assessment.config.store.flush_age : 0s) + kRestorePointMargin;
     if (!report.is_restore_point_stale) return;
     assessment.add_problem(
         Health::kDegraded,

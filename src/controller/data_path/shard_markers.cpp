@@ -30,7 +30,8 @@ ShardMarkers::ShardMarkers(const Options& options)
                                         !is_rule_enabled(Rule::kRetainListedRestorePoints);
                              },
                          .on_segments_released = [this] { options_.store.retry_retained_deletions(); },
-                         .check_interval = kManifestCheckInterval}) {
+                         .check_interval = kManifestCheckInterval}),
+      searches_(options.reader.runtime.executor) {
     if (is_rule_enabled(Rule::kSuccessorRetainsReportedCheckpoint))
         inherited_checkpoint_ = options.log.get_root().reported_checkpoint;
 }
@@ -115,6 +116,7 @@ void ShardMarkers::record_capture(HoldId hold_id, RestorePointId id, CapturedChe
 Task<> ShardMarkers::list_segments(Marker& marker, CapturedCheckpoint capture) const {
     marker.segment_ids =
         co_await run_on(options_.reader.background_thread.tasks->get_executor(), std::move(capture.list_segments));
+    options_.store.retry_retained_deletions();
 }
 
 Task<> ShardMarkers::collect_checkpoint(HoldId hold_id, Marker& marker) const {
@@ -138,6 +140,13 @@ void ShardMarkers::record_publication(RestorePointId id) {
         options_.log.record_restore_point(*published_marker_->root);
     }
     options_.store.retry_retained_deletions();
+    if (inherited_checkpoint_ && searches_.get_task_count() == 0) searches_.spawn(release_inherited_checkpoint());
+}
+
+// An idle shard has no deletion that would start the search.
+Task<> ShardMarkers::release_inherited_checkpoint() {
+    while (inherited_checkpoint_ && inherited_checkpoint_->restore_point_id <= published_id_)
+        co_await find_restore_points();
 }
 
 void ShardMarkers::apply_catalog(const Catalog& catalog) {

@@ -61,6 +61,7 @@ private:
     Task<> list_segments(Marker& marker, CapturedCheckpoint capture) const;
     Task<> collect_checkpoint(HoldId hold_id, Marker& marker) const;
     void record_publication(RestorePointId id);
+    Task<> release_inherited_checkpoint();
     Task<Result<std::vector<StoredRootKey>>> list_manifests() const;
 
     Options options_;
@@ -70,6 +71,7 @@ private:
     // Until its manifest, or a later one, is in the bucket. A leader, even a deposed one, can still upload it.
     std::optional<ReportedCheckpoint> inherited_checkpoint_;
     DiscoveredRoots discovered_roots_;
+    TaskScope searches_;  // At most one task.
 };
 
 }  // namespace vdarray
