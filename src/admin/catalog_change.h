@@ -3,7 +3,7 @@
 
 #include "admin/api_request.h"
 #include "admin/blocking_controller.h"
-#include "admin/catalog_edits.h"
+#include "catalog/catalog_edits.h"
 
 namespace vdarray {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "admin/json.h"
+#include "catalog/catalog.h"
 #include "common/status.h"
-#include "controller/catalog.h"
 
 namespace vdarray {
 

@@ -4,7 +4,7 @@
 
 #include "format/live_set_messages.h"
 
-#include "controller/lost_map.h"
+#include "catalog/lost_map.h"
 
 namespace vdarray {
 namespace {
@@ -41,9 +41,9 @@ void add_volumes(RedundancySummary& summary, const ArrayStatus& status) {
 
 void add_unreadable_snapshots(RedundancySummary& summary, const ArrayStatus& status) {
     for (const ShardStatus& shard : status.shards) {
-        const std::vector<VolumeView>& views = shard.redundancy.unreadable_snapshots;
-        for (const VolumeView& view : std::set(views.begin(), views.end())) {
-            const std::optional<Volume> snapshot = status.catalog->find_snapshot(view);
+        const std::vector<VolumeDataset>& datasets = shard.redundancy.unreadable_snapshots;
+        for (const VolumeDataset& dataset : std::set(datasets.begin(), datasets.end())) {
+            const std::optional<Volume> snapshot = status.catalog->find_snapshot(dataset);
             if (!snapshot) continue;
             summary.has_unreadable_data = true;
             summary.unreadable_volumes.push_back(snapshot->name);

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "admin/json.h"
+#include "catalog/admin_token.h"
 #include "common/status.h"
-#include "controller/admin_token.h"
 
 namespace vdarray {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/nbd_sessions.h"
+#include "catalog/nbd_sessions.h"
 
 namespace vdarray {
 

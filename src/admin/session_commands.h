@@ -1,8 +1,8 @@
 // Lists and clears the catalog's NBD sessions for the admin API.
 #pragma once
 
-#include "admin/catalog_edits.h"
 #include "admin/json.h"
+#include "catalog/catalog_edits.h"
 
 namespace vdarray {
 

@@ -2,11 +2,11 @@
 
 #include "admin/attachments.h"
 #include "admin/catalog_change.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/snapshot_locks.h"
+#include "catalog/snapshot_schedules.h"
+#include "catalog/volume_edits.h"
 #include "common/unix_time.h"
-#include "controller/snapshot_edits.h"
-#include "controller/snapshot_locks.h"
-#include "controller/snapshot_schedules.h"
-#include "controller/volume_edits.h"
 
 namespace vdarray {
 namespace {
@@ -27,7 +27,7 @@ std::vector<MemberReference> select_members(const Catalog& catalog,
 }
 
 struct ExclusiveSizes {
-    std::map<VolumeView, uint64_t> sizes;
+    std::map<VolumeDataset, uint64_t> sizes;
     std::set<ShardId> silent_shards;
 };
 
@@ -43,7 +43,7 @@ ExclusiveSizes fetch_exclusive_sizes(BlockingController& controller, const std::
     ExclusiveSizes result;
     for (auto reply = replies.begin(); const ShardId shard : shards) {
         if (reply->ok()) {
-            for (const SnapshotUsage& usage : **reply) result.sizes[usage.view] = usage.exclusive_bytes;
+            for (const SnapshotUsage& usage : **reply) result.sizes[usage.dataset] = usage.exclusive_bytes;
         } else {
             result.silent_shards.insert(shard);
         }
@@ -68,7 +68,7 @@ Json describe_members(BlockingController& controller, const Catalog& catalog,
              {"id", snapshot->generation},
              {"creation_time", format_unix_time(snapshot->creation_time_ms)},
              {"size_bytes", member.size_bytes},
-             {"exclusive_bytes", is_size_known ? Json(exclusive.sizes[member.get_view()]) : Json()},
+             {"exclusive_bytes", is_size_known ? Json(exclusive.sizes[member.get_dataset()]) : Json()},
              {"lock_end_time",
               snapshot->lock_end_time_ms > time_ms ? Json(format_unix_time(snapshot->lock_end_time_ms)) : Json()},
              {"is_scheduled", snapshot->is_scheduled},

@@ -3,7 +3,7 @@
 
 #include "admin/blocking_controller.h"
 #include "admin/http_server.h"
-#include "controller/space_limits.h"
+#include "catalog/space_limits.h"
 
 namespace vdarray {
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "admin/json.h"
+#include "catalog/catalog.h"
 #include "common/config.h"
 #include "controller/array_status.h"
-#include "controller/catalog.h"
 
 namespace vdarray {
 

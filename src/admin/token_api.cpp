@@ -4,10 +4,10 @@
 #include <openssl/sha.h>
 
 #include "admin/catalog_change.h"
+#include "catalog/catalog_size.h"
 #include "common/bytes.h"
 #include "common/names.h"
 #include "common/unix_time.h"
-#include "controller/catalog_size.h"
 #include "io/system_random.h"
 
 namespace vdarray {

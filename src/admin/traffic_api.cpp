@@ -1,11 +1,11 @@
 #include "admin/traffic_api.h"
 
-#include "admin/catalog_edits.h"
 #include "admin/history_backup.h"
 #include "admin/snapshot_api.h"
 #include "admin/status_report.h"
 #include "admin/traffic_report.h"
 #include "admin/volume_paths.h"
+#include "catalog/catalog_edits.h"
 #include "common/unix_time.h"
 #include "controller/control_plane/traffic_collector.h"
 #include "controller/control_plane/traffic_metrics.h"

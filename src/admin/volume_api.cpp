@@ -5,11 +5,11 @@
 #include "admin/snapshot_api.h"
 #include "admin/space_limit_api.h"
 #include "admin/status_report.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/snapshot_locks.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 #include "common/unix_time.h"
-#include "controller/snapshot_edits.h"
-#include "controller/snapshot_locks.h"
-#include "controller/volume_deletion.h"
-#include "controller/volume_edits.h"
 
 namespace vdarray {
 namespace {

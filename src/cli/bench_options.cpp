@@ -1,7 +1,7 @@
 #include "cli/bench_options.h"
 
+#include "catalog/catalog.h"
 #include "common/units.h"
-#include "controller/catalog.h"
 #include "frontend/nvme/protocol.h"
 
 namespace vdarray {

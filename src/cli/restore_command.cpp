@@ -40,10 +40,10 @@ void print_volumes(const RestorePoint& point) {
         table.push_back({volume.at("name"), format_cell(volume.at("restore_point")), volume.at("data")});
     }
     print_table(table);
-    if (const std::vector<std::string>& names = point.omitted_views.snapshot_names; !names.empty()) {
+    if (const std::vector<std::string>& names = point.omitted_datasets.snapshot_names; !names.empty()) {
         fmt::print("Snapshots that are not in the restore point: {}\n", fmt::join(names, ", "));
     }
-    if (const std::vector<std::string>& names = point.omitted_views.volume_names; !names.empty()) {
+    if (const std::vector<std::string>& names = point.omitted_datasets.volume_names; !names.empty()) {
         fmt::print("Volumes that are not in the restore point: {}\n", fmt::join(names, ", "));
     }
     if (point.instant_ms) {
@@ -77,8 +77,8 @@ Json describe_restored_array(const RestoredArray& array) {
             {"missing_strip_count", array.source.count_missing_strips()},
             {"volumes", describe_volumes(array.source)},
             {"snapshot_count", array.catalog.snapshots.get_member_count()},
-            {"omitted_snapshots", array.source.omitted_views.snapshot_names},
-            {"omitted_volumes", array.source.omitted_views.volume_names},
+            {"omitted_snapshots", array.source.omitted_datasets.snapshot_names},
+            {"omitted_volumes", array.source.omitted_datasets.volume_names},
             {"tokens", list_token_names(array.catalog)},
             {"shards", shards}};
 }

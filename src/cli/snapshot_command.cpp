@@ -1,8 +1,8 @@
+#include "catalog/catalog.h"
 #include "cli/api_command.h"
 #include "cli/output.h"
 #include "common/names.h"
 #include "common/units.h"
-#include "controller/catalog.h"
 
 namespace vdarray {
 namespace {

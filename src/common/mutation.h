@@ -45,7 +45,7 @@ enum class Rule {
     kAdvanceIdleCatalog,
     kVerifyRootCopyAfterLoss,
     kRepeatMisroutedUploads,
-    kVerifyWithFreshToken,
+    kVerifyWithFreshBeacon,
     kAdoptEmptyBucketOnlyAtKnownLocation,
     kHoldAbandonedWrite,
     kRereadInconsistentPieces,
@@ -102,7 +102,7 @@ enum class Rule {
     kWaitForSilentDrives,
     kRelocationBelowNewerWrites,
     // Snapshots.
-    kHoldWritesAtBarrier,
+    kPauseWritesAtBarrier,
     kAbandonExpiredBarrier,
     kFindNewerVersionInBase,
     kCount,

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "controller/host_path.h"
 #include "controller/traffic.h"
 #include "format/log_messages.h"

@@ -30,7 +30,7 @@ struct NewAttachment {
     std::string address;
     std::string nqn;      // Empty for NBD.
     VolumeId volume = 0;  // For NBD, as is the next member.
-    VolumeView dataset;
+    VolumeDataset dataset;
 
     auto operator<=>(const NewAttachment&) const = default;
 };

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "controller/close_monitor.h"
 #include "controller/host_path.h"
 #include "format/versions.h"
@@ -33,14 +33,14 @@ enum class IoOperation : uint8_t {
 struct WriterIdentity {
     uint64_t host = 0;          // Hash of the host NQN or NBD client id. 0: anonymous, never held.
     uint64_t association = 0;   // Unique per NVMe association, exclusive NBD connection or NBD client generation.
-    uint64_t proof_token = 0;   // See IoStatus::kNeedsProof.
+    uint64_t proof_id = 0;      // See IoStatus::kNeedsProof.
     bool is_multipath = false;  // The host sends its requests to whichever controller owns the shard.
     // Unless 0, the write gets kNeedsProof if the owner has refused any since it reported this
     // IoResult::refusal_version.
     uint64_t expected_refusal_version = 0;
     uint64_t exclusive_host = 0;  // Hash of the name of an exclusive NBD host, or 0. Equals `host` without a client id.
 
-    VDARRAY_FIELDS(host, association, proof_token, is_multipath, expected_refusal_version, exclusive_host)
+    VDARRAY_FIELDS(host, association, proof_id, is_multipath, expected_refusal_version, exclusive_host)
 };
 
 using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.
@@ -62,9 +62,9 @@ struct IoRequest {
     WriterIdentity writer;
     Buffer data;  // For kWrite. The write buffer retains it, so a frontend must not pass a slice of a larger one.
     ConnectionId connection = 0;
-    VolumeView view;              // Branch 0 stands for the first branch of `volume`.
-    VolumeView base_view;         // For kGetChanges: a snapshot.
-    uint8_t hold_timeout_ms = 0;  // For kOrderMarker.
+    VolumeDataset dataset;         // Branch 0 stands for the first branch of `volume`.
+    VolumeDataset base_dataset;    // For kGetChanges: a snapshot.
+    uint8_t pause_timeout_ms = 0;  // For kOrderMarker.
     // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
     HostKey host;
     uint64_t catalog_version = 0;
@@ -72,8 +72,10 @@ struct IoRequest {
     std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
     std::optional<RequestStream> stream;          // For a resubmitted write: IoResult::stream of its refusal.
 
-    VolumeView get_view() const { return {view.branch == kNoBranch ? BranchId{volume} : view.branch, view.generation}; }
-    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, view, base_view, hold_timeout_ms, host,
+    VolumeDataset get_dataset() const {
+        return {dataset.branch == kNoBranch ? BranchId{volume} : dataset.branch, dataset.generation};
+    }
+    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, dataset, base_dataset, pause_timeout_ms, host,
                    catalog_version)
 };
 
@@ -89,7 +91,7 @@ enum class IoStatus : uint8_t {
     kDataLoss,
     // The write came from an association other than the one last recorded for its host and volume. The frontend must
     // obtain proof, begun after this result, that the host still uses the association, and then submit the request
-    // again with IoResult::proof_token. One proof serves all results received before it began. This can repeat.
+    // again with IoResult::proof_id. One proof serves all results received before it began. This can repeat.
     kNeedsProof,
     kCancelled,  // By VolumeService::cancel_requests, or for lack of a proof. A multipath host sends it again.
     kDeferred,   // Only from an owner to a router, which keeps the piece for the next epoch.
@@ -109,7 +111,7 @@ struct ReadVersion {
 
 struct IoResult {
     IoStatus status = IoStatus::kOk;
-    uint64_t proof_token = 0;
+    uint64_t proof_id = 0;
     // A non-empty prefix of the range, for kGetAllocation. For kGetChanges, `is_allocated` means that it may differ.
     std::vector<AllocationExtent> extents;
     Buffer data;                      // For kRead.
@@ -124,7 +126,7 @@ struct IoResult {
 
     // Returns the consecutive parts of a kRead's data.
     std::span<Buffer> get_read_data() { return data_pieces.empty() ? std::span(&data, 1) : std::span(data_pieces); }
-    VDARRAY_FIELDS(status, proof_token, extents, version, backpressure, refusal_version, local_mutation_count)
+    VDARRAY_FIELDS(status, proof_id, extents, version, backpressure, refusal_version, local_mutation_count)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;

@@ -4,18 +4,18 @@
 
 namespace vdarray {
 
-Task<Result<ReadBucketToken::Reply>> BucketWitness::read_token(ReadBucketToken request) {
-    const std::optional<BucketToken> previous = last_tokens_[request.controller];
-    const Result<std::optional<BucketToken>> result = co_await read_bucket_token(runtime_, request);
-    guard_.set_token_error(result.status());
+Task<Result<ReadBucketBeacon::Reply>> BucketWitness::read_beacon(ReadBucketBeacon request) {
+    const std::optional<BucketBeacon> previous = last_beacons_[request.controller];
+    const Result<std::optional<BucketBeacon>> result = co_await read_bucket_beacon(runtime_, request);
+    guard_.set_beacon_error(result.status());
     CO_RETURN_IF_ERROR(result.status());
-    const std::optional<BucketToken> token = last_tokens_[request.controller] = *result;
+    const std::optional<BucketBeacon> beacon = last_beacons_[request.controller] = *result;
     const bool is_verified = guard_.get_identity() == BucketIdentity::kVerified;
     if (is_verified && previous &&
-        (!token || token->history_id != previous->history_id || token->serial_number < previous->serial_number)) {
+        (!beacon || beacon->history_id != previous->history_id || beacon->serial_number < previous->serial_number)) {
         auditor_.request_audit();
     }
-    co_return ReadBucketToken::Reply{token, is_verified};
+    co_return ReadBucketBeacon::Reply{beacon, is_verified};
 }
 
 void BucketWitness::set_verdict(bool is_array_bucket) {

@@ -25,12 +25,12 @@ void append_log_id(std::vector<uint64_t>& log_ids, uint64_t log_id) {
 }
 
 // Format version 3 stored each serial number as the revision of an entry with one of these sources.
-void move_legacy_token_serial_numbers(Superblock& superblock) {
+void move_legacy_beacon_serial_numbers(Superblock& superblock) {
     for (size_t controller = 0; controller < kControllerCount; ++controller) {
         const auto entry = std::ranges::find(superblock.log_progress, LogProgressEntry::kRefusalSource + 1 + controller,
                                              &LogProgressEntry::source);
         if (entry == superblock.log_progress.end()) continue;
-        superblock.token_serial_numbers[controller] = entry->progress.revision;
+        superblock.beacon_serial_numbers[controller] = entry->progress.revision;
         superblock.log_progress.erase(entry);
     }
 }
@@ -80,7 +80,7 @@ Task<Status> LogDevice::load_superblock(uint32_t drive_index, Random& random) {
     CO_RETURN_IF_ERROR(co_await signature_check);
     if (superblock.ok()) {
         superblock_ = *std::move(superblock);
-        if (superblock_.disk_id == 0) move_legacy_token_serial_numbers(superblock_);
+        if (superblock_.disk_id == 0) move_legacy_beacon_serial_numbers(superblock_);
         co_return validate_superblock(drive_index);
     }
     CO_RETURN_IF_ERROR(co_await check_no_foreign_data(disk_));
@@ -289,10 +289,10 @@ void LogDevice::record_watermarks(const LogWatermarks& watermarks) {
     }
 }
 
-void LogDevice::raise_token_serial_numbers(const TokenSerialNumbers& serial_numbers) {
+void LogDevice::raise_beacon_serial_numbers(const BeaconSerialNumbers& serial_numbers) {
     for (size_t controller = 0; controller < kControllerCount; ++controller) {
-        if (serial_numbers[controller] <= superblock_.token_serial_numbers[controller]) continue;
-        superblock_.token_serial_numbers[controller] = serial_numbers[controller];
+        if (serial_numbers[controller] <= superblock_.beacon_serial_numbers[controller]) continue;
+        superblock_.beacon_serial_numbers[controller] = serial_numbers[controller];
         has_unstored_log_progress_ = true;
     }
 }

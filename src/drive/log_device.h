@@ -41,8 +41,8 @@ public:
     void record_log_progress(const LogProgressEntry& entry);
     const LogWatermarks& get_watermarks() const { return superblock_.watermarks; }
     void record_watermarks(const LogWatermarks& watermarks);
-    const TokenSerialNumbers& get_token_serial_numbers() const { return superblock_.token_serial_numbers; }
-    void raise_token_serial_numbers(const TokenSerialNumbers& serial_numbers);
+    const BeaconSerialNumbers& get_beacon_serial_numbers() const { return superblock_.beacon_serial_numbers; }
+    void raise_beacon_serial_numbers(const BeaconSerialNumbers& serial_numbers);
     Task<> store_log_progress();
     // Returns once a write that was issued after the call is durable. Needs no space in the ring.
     Task<> probe_writes() { return stored_superblock_.wait_until_durable(store_superblock()); }

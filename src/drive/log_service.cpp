@@ -313,9 +313,9 @@ void LogService::handle_request(Caller caller, const ExchangeLogProgress& reques
     if (request.array_id != device_.get_array_id()) return caller.send_reply(ExchangeLogProgress::Reply{});
     for (const LogProgressEntry& entry : request.entries) device_.record_log_progress(entry);
     device_.record_watermarks(request.watermarks);
-    device_.raise_token_serial_numbers(request.token_serial_numbers);
+    device_.raise_beacon_serial_numbers(request.beacon_serial_numbers);
     const ExchangeLogProgress::Reply reply{device_.get_log_progress(), device_.get_watermarks(),
-                                           device_.get_token_serial_numbers()};
+                                           device_.get_beacon_serial_numbers()};
     if (!request.must_be_durable) return caller.send_reply(reply);
     pending_replies_.spawn(forward_result(device_.store_log_progress(),
                                           [caller = std::move(caller), reply](Unit) { caller.send_reply(reply); }));

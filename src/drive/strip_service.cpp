@@ -76,12 +76,12 @@ public:
 
     void handle_message(Channel& channel, const Message& message) override {
         switch (message.type) {
-            case ReadBucketToken::kType:
-                return start_token_read(channel, message);
+            case ReadBucketBeacon::kType:
+                return start_beacon_read(channel, message);
             case SetBucketVerdict::kType:
                 return post_command<SetBucketVerdict>(channel, message);
-            case SetExpectedToken::kType:
-                return post_command<SetExpectedToken>(channel, message);
+            case SetExpectedBeacon::kType:
+                return post_command<SetExpectedBeacon>(channel, message);
             case VerifyStrips::kType:
                 return post_command<VerifyStrips>(channel, message);
             default:
@@ -182,20 +182,20 @@ private:
         channel.send_reply(message.request_id, reply);
     }
 
-    void start_token_read(Channel& channel, const Message& message) {
-        const std::optional<ReadBucketToken> request = channel.parse_body<ReadBucketToken>(message);
+    void start_beacon_read(Channel& channel, const Message& message) {
+        const std::optional<ReadBucketBeacon> request = channel.parse_body<ReadBucketBeacon>(message);
         if (!request) return;
         foreground_tasks_.spawn(
-            forward_result(run_task_on(tasks_, [this, request = *request] { return read_token(request); }),
+            forward_result(run_task_on(tasks_, [this, request = *request] { return read_beacon(request); }),
                            [channel = channel.shared_from_this(), id = message.request_id](const auto& reply) {
                                reply.ok() ? channel->send_reply(id, *reply) : channel->send_error(id, reply.status());
                            }));
     }
 
-    Task<Result<ReadBucketToken::Reply>> read_token(ReadBucketToken request) {
-        // A blank drive reads the token for `array expand`.
+    Task<Result<ReadBucketBeacon::Reply>> read_beacon(ReadBucketBeacon request) {
+        // A blank drive reads the beacon for `array expand`.
         if (array_id_ != 0) CO_RETURN_IF_ERROR(check_array_id(request.array_id));
-        co_return co_await witness_.read_token(request);
+        co_return co_await witness_.read_beacon(request);
     }
 
     template <typename Command>
@@ -204,7 +204,7 @@ private:
         if (command) runtime_.executor.post([this, command = *command] { execute_command(command); });
     }
     void execute_command(SetBucketVerdict verdict) { witness_.set_verdict(verdict.is_array_bucket); }
-    void execute_command(SetExpectedToken token) { guard_.set_expected_token(token); }
+    void execute_command(SetExpectedBeacon beacon) { guard_.set_expected_beacon(beacon); }
     void execute_command(VerifyStrips request) { verifier_.start_verification(request); }
 
     void post_reports(absl::btree_set<StripKey> keys) {

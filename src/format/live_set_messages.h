@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "format/bucket_token.h"
+#include "format/bucket_beacon.h"
 #include "format/lineage.h"
 #include "format/strip_messages.h"
 
@@ -48,14 +48,14 @@ struct UpdateLiveSet {
                           segment_floor, is_partial)
 };
 
-// Log port. The drive reads the token of `controller` from the bucket that it reaches.
-struct ReadBucketToken {
-    static constexpr MessageType kType = MessageType::kReadBucketToken;
+// Log port. The drive reads the beacon of `controller` from the bucket that it reaches.
+struct ReadBucketBeacon {
+    static constexpr MessageType kType = MessageType::kReadBucketBeacon;
     struct Reply {
-        std::optional<BucketToken> token;  // Absent if the object is absent or malformed.
-        bool is_verified = false;          // By the last SetBucketVerdict.
+        std::optional<BucketBeacon> beacon;  // Absent if the object is absent or malformed.
+        bool is_verified = false;            // By the last SetBucketVerdict.
 
-        VDARRAY_TAGGED_FIELDS(token, is_verified)
+        VDARRAY_TAGGED_FIELDS(beacon, is_verified)
     };
 
     ArrayId array_id = 0;
@@ -64,7 +64,7 @@ struct ReadBucketToken {
     VDARRAY_TAGGED_FIELDS(array_id, controller)
 };
 
-// Log port, not answered. Follows a ReadBucketToken on the same connection.
+// Log port, not answered. Follows a ReadBucketBeacon on the same connection.
 struct SetBucketVerdict {
     static constexpr MessageType kType = MessageType::kSetBucketVerdict;
 
@@ -73,9 +73,9 @@ struct SetBucketVerdict {
     VDARRAY_TAGGED_FIELDS(is_array_bucket)
 };
 
-// Log port, not answered. The array's bucket has a token of `controller` with at least `serial_number`.
-struct SetExpectedToken {
-    static constexpr MessageType kType = MessageType::kSetExpectedToken;
+// Log port, not answered. The array's bucket has a beacon of `controller` with at least `serial_number`.
+struct SetExpectedBeacon {
+    static constexpr MessageType kType = MessageType::kSetExpectedBeacon;
 
     ArrayId array_id = 0;
     ControllerIndex controller = 0;

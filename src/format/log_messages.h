@@ -28,12 +28,12 @@ struct ControllerPresence {
     Epoch last_view;                                  // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
-    bool has_recent_fault = false;    // It is active, and has just been paused or cut off from the catalog's drives.
-    bool may_write_tokens = false;    // See CloneDetector.
-    bool has_detected_clone = false;  // Another process keeps replacing its token.
+    bool has_recent_fault = false;   // It is active, and has just been paused or cut off from the catalog's drives.
+    bool may_write_beacons = false;  // See ForkDetector.
+    bool has_detected_fork = false;  // Another process keeps replacing its beacon.
 
     VDARRAY_TAGGED_FIELDS(fitness, partial_fitness, lateness, is_handing_over, is_active, has_recent_fault,
-                          reachable_slots, last_view, node, may_write_tokens, has_detected_clone)
+                          reachable_slots, last_view, node, may_write_beacons, has_detected_fork)
 };
 
 struct ObservedPresence {

@@ -39,8 +39,8 @@ struct LogWatermark {
 };
 using LogWatermarks = std::array<LogWatermark, kDriveGroupSize>;
 
-// By controller, the highest BucketToken::serial_number whose upload may have begun.
-using TokenSerialNumbers = std::array<uint64_t, kControllerCount>;
+// By controller, the highest BucketBeacon::serial_number whose upload may have begun.
+using BeaconSerialNumbers = std::array<uint64_t, kControllerCount>;
 
 // This many fit in a superblock that lists every shard. Beyond it, a drive drops the least recently changed entry.
 constexpr size_t kMaxLogProgressEntryCount = 112;
@@ -51,18 +51,18 @@ struct ExchangeLogProgress {
     struct Reply {
         std::vector<LogProgressEntry> entries;
         LogWatermarks watermarks;
-        TokenSerialNumbers token_serial_numbers{};
+        BeaconSerialNumbers beacon_serial_numbers{};
 
-        VDARRAY_TAGGED_FIELDS(entries, watermarks, token_serial_numbers)
+        VDARRAY_TAGGED_FIELDS(entries, watermarks, beacon_serial_numbers)
     };
 
     ArrayId array_id = 0;
     std::vector<LogProgressEntry> entries;
     bool must_be_durable = false;  // Before the reply. Otherwise, `entries` are durable within about a second.
     LogWatermarks watermarks;      // Of the drive's own group. It keeps those of the members that its roots name.
-    TokenSerialNumbers token_serial_numbers{};  // The drive keeps the higher ones.
+    BeaconSerialNumbers beacon_serial_numbers{};  // The drive keeps the higher ones.
 
-    VDARRAY_TAGGED_FIELDS(array_id, entries, must_be_durable, watermarks, token_serial_numbers)
+    VDARRAY_TAGGED_FIELDS(array_id, entries, must_be_durable, watermarks, beacon_serial_numbers)
 };
 
 // To the other controller: returns the progress of every shard of `array_id` that its process knows of.

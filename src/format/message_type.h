@@ -40,10 +40,10 @@ enum class MessageType : uint16_t {
 
     // format/live_set_messages.h
     kUpdateLiveSet = 64,
-    kReadBucketToken = 65,
+    kReadBucketBeacon = 65,
     kSetBucketVerdict = 66,
     kVerifyStrips = 67,
-    kSetExpectedToken = 68,
+    kSetExpectedBeacon = 68,
 
     // controller/peer_messages.h
     kPeerHeartbeat = 80,

@@ -37,7 +37,7 @@ std::string get_probe_key(ArrayId array_id, size_t node_index) {
     return fmt::format("{}probes/{:04x}", get_array_prefix(array_id), node_index);
 }
 
-std::string get_token_key(ArrayId array_id, ControllerIndex controller) {
+std::string get_beacon_key(ArrayId array_id, ControllerIndex controller) {
     return fmt::format("{}tokens/{}", get_array_prefix(array_id), controller);
 }
 

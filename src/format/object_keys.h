@@ -41,12 +41,12 @@ struct RootCopyKey {
 
 // "ARRAY/": every object of the array is under this prefix.
 std::string get_array_prefix(ArrayId array_id);
-// "ARRAY/marker": an empty object that identifies the array's bucket until it has a token.
+// "ARRAY/marker": an empty object that identifies the array's bucket until it has a beacon.
 std::string get_marker_key(ArrayId array_id);
 // "ARRAY/probes/NODE": an empty object with which a node tests its access. The controllers precede the drives.
 std::string get_probe_key(ArrayId array_id, size_t node_index);
-// "ARRAY/tokens/CONTROLLER": see BucketToken.
-std::string get_token_key(ArrayId array_id, ControllerIndex controller);
+// "ARRAY/tokens/CONTROLLER": see BucketBeacon.
+std::string get_beacon_key(ArrayId array_id, ControllerIndex controller);
 // "ARRAY/holds/"
 std::string get_holds_prefix(ArrayId array_id);
 // ROOTS: "ARRAY/roots/", or "ARRAY/holds/HOLD/"

@@ -4,7 +4,7 @@
 
 namespace vdarray {
 
-RetainedSnapshots RetainedSnapshots::make(std::span<const VolumeView> snapshots, Generation generation_limit,
+RetainedSnapshots RetainedSnapshots::make(std::span<const VolumeDataset> snapshots, Generation generation_limit,
                                           size_t max_size) {
     std::map<Generation, std::vector<BranchId>> branches_by_generation;
     for (const auto& [branch, generation] : snapshots) branches_by_generation[generation].push_back(branch);
@@ -24,7 +24,7 @@ RetainedSnapshots RetainedSnapshots::make(std::span<const VolumeView> snapshots,
     return retained;
 }
 
-bool RetainedSnapshots::is_snapshot_omitted(VolumeView snapshot) const {
+bool RetainedSnapshots::is_snapshot_omitted(VolumeDataset snapshot) const {
     return snapshot.generation < generation_limit &&
            std::ranges::none_of(
                generations_by_branches,
@@ -34,8 +34,8 @@ bool RetainedSnapshots::is_snapshot_omitted(VolumeView snapshot) const {
                });
 }
 
-std::vector<VolumeView> RetainedSnapshots::list_snapshots() const {
-    std::vector<VolumeView> snapshots;
+std::vector<VolumeDataset> RetainedSnapshots::list_snapshots() const {
+    std::vector<VolumeDataset> snapshots;
     for (const auto& [branches, generations] : generations_by_branches) {
         for (const BranchId branch : branches) {
             for (const Generation generation : generations) snapshots.push_back({branch, generation});

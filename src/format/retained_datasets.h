@@ -11,10 +11,11 @@ namespace vdarray {
 
 struct RetainedSnapshots {
     // Lowers `generation_limit` until the encoded result has about `max_size` bytes at most.
-    static RetainedSnapshots make(std::span<const VolumeView> snapshots, Generation generation_limit, size_t max_size);
+    static RetainedSnapshots make(std::span<const VolumeDataset> snapshots, Generation generation_limit,
+                                  size_t max_size);
 
-    bool is_snapshot_omitted(VolumeView snapshot) const;
-    std::vector<VolumeView> list_snapshots() const;
+    bool is_snapshot_omitted(VolumeDataset snapshot) const;
+    std::vector<VolumeDataset> list_snapshots() const;
 
     Generation generation_limit = 0;  // The list can lack snapshots from this generation on.
     std::map<std::vector<BranchId>, std::vector<Generation>> generations_by_branches;  // Each vector is ascending.

@@ -7,7 +7,7 @@
 
 namespace vdarray {
 
-Result<BranchId> BranchTable::add_branch(VolumeView origin) {
+Result<BranchId> BranchTable::add_branch(VolumeDataset origin) {
     if (next_branch_id > kMaxBranchId) {
         return make_error(StatusCode::kResourceExhausted, "the array has reached its limit of {} clones and rollbacks",
                           to_number(kMaxBranchId) + 1 - to_number(kFirstDerivedBranchId));
@@ -23,9 +23,9 @@ void BranchTable::skip_ids(uint32_t count) {
     next_generation += count;
 }
 
-void BranchTable::remove_unused_branches(std::span<const OwnedView> views) {
+void BranchTable::remove_unused_branches(std::span<const OwnedDataset> datasets) {
     absl::flat_hash_set<BranchId> used_branches;
-    for (const OwnedView& owned : views) used_branches.insert(owned.view.branch);
+    for (const OwnedDataset& owned : datasets) used_branches.insert(owned.dataset.branch);
     // A branch has a higher id than its origin.
     for (auto entry = origins.rbegin(); entry != origins.rend(); ++entry) {
         if (used_branches.contains(entry->first)) used_branches.insert(entry->second.branch);

@@ -24,41 +24,41 @@ constexpr BranchId get_first_branch(FamilyId family) { return BranchId{to_number
 constexpr FamilyId get_first_branch_family(BranchId first_branch) { return FamilyId{to_number(first_branch)}; }
 
 // A snapshot of a branch, or its writable head.
-struct VolumeView {
+struct VolumeDataset {
     BranchId branch = kNoBranch;
     Generation generation = kHeadGeneration;
 
     bool is_head() const { return generation == kHeadGeneration; }
-    auto operator<=>(const VolumeView&) const = default;
+    auto operator<=>(const VolumeDataset&) const = default;
     VDARRAY_FIELDS(branch, generation)
 };
 
 // Of an array. It bounds the versions of one block, which must fit in one partition of a run.
-constexpr size_t kMaxViewCount = 131072;
+constexpr size_t kMaxDatasetCount = 131072;
 
-struct OwnedView {
-    VolumeView view;
+struct OwnedDataset {
+    VolumeDataset dataset;
     VolumeId volume = 0;  // Only for reports.
 };
 
 struct SnapshotUsage {
-    VolumeView view;
-    uint64_t exclusive_bytes = 0;  // The stored bytes that no other view sees.
+    VolumeDataset dataset;
+    uint64_t exclusive_bytes = 0;  // The stored bytes that no other dataset sees.
 
-    VDARRAY_FIELDS(view, exclusive_bytes)
+    VDARRAY_FIELDS(dataset, exclusive_bytes)
 };
 
 struct BranchTable {
     // `origin` is a snapshot whose marker is committed.
-    Result<BranchId> add_branch(VolumeView origin);
-    // Keeps the branches of `views` and their ancestors.
-    void remove_unused_branches(std::span<const OwnedView> views);
+    Result<BranchId> add_branch(VolumeDataset origin);
+    // Keeps the branches of `datasets` and their ancestors.
+    void remove_unused_branches(std::span<const OwnedDataset> datasets);
     // For a catalog that replaces a lost, later one, which can have allocated up to `count` branches and generations.
     void skip_ids(uint32_t count);
 
     Generation next_generation = 1;
     BranchId next_branch_id = kFirstDerivedBranchId;
-    std::map<BranchId, VolumeView> origins;         // Of the derived branches. The snapshots need not exist any more.
+    std::map<BranchId, VolumeDataset> origins;      // Of the derived branches. The snapshots need not exist any more.
     std::map<BranchId, BranchId> skipped_branches;  // The exclusive end of each range, by its first id.
 
     VDARRAY_TAGGED_FIELDS(next_generation, next_branch_id, origins, skipped_branches)

@@ -153,7 +153,7 @@ void ClientConnection::on_receive(ByteSpan bytes) {
 
 ByteSpan ClientConnection::consume_input(ByteSpan bytes) {
     is_consuming_input_ = true;
-    while (is_open_ && !should_hold_input() && fill_target(bytes)) {
+    while (is_open_ && !should_pause_input() && fill_target(bytes)) {
         on_input();
         if (++input_count_ >= kMaxInputsPerIteration && !bytes.empty()) yield_input();
     }
@@ -178,8 +178,8 @@ bool ClientConnection::fill_target(ByteSpan& bytes) {
 }
 
 void ClientConnection::update_stream_pause() {
-    if (!is_open_ || is_stream_paused_ == should_hold_input()) return;
-    is_stream_paused_ = should_hold_input();
+    if (!is_open_ || is_stream_paused_ == should_pause_input()) return;
+    is_stream_paused_ = should_pause_input();
     stream_->set_receive_paused(is_stream_paused_);
 }
 
@@ -336,7 +336,7 @@ void ClientConnection::handle_result(ClientRequest request, IoResult result) {
     }
     request.io.stream = result.stream;
     if (!write_sequencer_.handle_refusal(request)) return;
-    request.io.writer.proof_token = result.proof_token;
+    request.io.writer.proof_id = result.proof_id;
     writes_awaiting_proof_.push_back(std::move(request));
     start_next_proof();
 }

@@ -85,7 +85,7 @@ protected:
     const std::shared_ptr<CloseMonitor>& get_close_monitor() const { return close_monitor_; }
     // Returns the input that was received before the current pause took effect.
     ByteSpan get_unread_input() const { return unread_input_.get_span(); }
-    bool should_hold_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
+    bool should_pause_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
     size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
     // True if so much output is queued that it is charged. on_output_drained follows.
     bool has_output_backlog() const { return stream_ && get_queued_output_size() > kDrainThreshold; }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 
 namespace vdarray {
 

@@ -26,13 +26,13 @@ struct Runtime {
     ObjectStore* source_object_store = nullptr;
     NodeDirectory* directory = nullptr;  // Shared by the threads of a node, which sets it. Null in other processes.
     const std::atomic<uint64_t>* bucket_generation = nullptr;  // See BucketGuard. Null without one.
-    const std::atomic<bool>* clone_flag = nullptr;             // Likewise.
+    const std::atomic<bool>* fork_flag = nullptr;              // Likewise.
 
-    bool is_clone_running() const { return clone_flag != nullptr && clone_flag->load(); }
+    bool is_fork_running() const { return fork_flag != nullptr && fork_flag->load(); }
     uint64_t get_bucket_generation() const { return bucket_generation == nullptr ? 0 : bucket_generation->load(); }
     Runtime replace_object_store(ObjectStore& store) const {
-        return {executor,  network,           store,     random, metrics, source_object_store,
-                directory, bucket_generation, clone_flag};
+        return {executor,  network,           store,    random, metrics, source_object_store,
+                directory, bucket_generation, fork_flag};
     }
 };
 

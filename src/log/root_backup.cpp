@@ -15,7 +15,7 @@ constexpr Duration kProbeInterval = 5s;
 constexpr Duration kCheckTimeout = 20s;
 constexpr Duration kMaxCopyRetryDelay = 500ms;  // Collection waits for the copy, and in a full pool so does flush.
 constexpr uint64_t kProbesPerVerification = 6;
-// A running clone has listed the copies twice by then.
+// A running fork has listed the copies twice by then.
 constexpr uint64_t kProbesPerForeignCopy = 2 * kProbesPerVerification;
 
 // Roots with equal results need only one copy.
@@ -58,7 +58,7 @@ Task<> RootBackup::wait_until_copied() {
 
 Task<> RootBackup::wait_until_no_foreign_copy() {
     for (Backoff backoff(runtime_.random); !(co_await list_copies()).ok();) co_await backoff.wait();
-    while (runtime_.is_clone_running() || (is_copy_superseded_ && probes_until_deletion_ > 0))
+    while (runtime_.is_fork_running() || (is_copy_superseded_ && probes_until_deletion_ > 0))
         co_await sleep_for(kProbeInterval / 10);
 }
 

@@ -30,8 +30,8 @@ public:
     bool is_check_running() const { return is_check_pending() && runtime_.executor.get_time() < check_deadline_; }
     // True if the last listing had a foreign copy: that of a successor, or of another set of drives with this array id.
     bool is_copy_superseded() const { return is_copy_superseded_; }
-    // True while such a set of drives replaces the bucket tokens. It need not have served.
-    bool is_clone_running() const { return runtime_.is_clone_running(); }
+    // True while such a set of drives replaces the bucket beacons. It need not have served.
+    bool is_fork_running() const { return runtime_.is_fork_running(); }
     uint64_t get_copied_revision() const { return copied_revision_; }
     // Call it on any sign that the bucket has lost objects.
     void request_verification();

@@ -50,11 +50,11 @@ public:
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
     void record_restore_point(const Root& root) { restore_point_.record_restore_point(root); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
-    // An owner that is cut off from its drives cannot tell its successor's copies from those of a clone.
+    // An owner that is cut off from its drives cannot tell its successor's copies from those of a fork.
     bool is_root_copy_superseded() const {
         return backup_.is_copy_superseded() && count_slots(get_live_members()) >= kFenceQuorum;
     }
-    bool is_clone_running() const { return backup_.is_clone_running(); }
+    bool is_fork_running() const { return backup_.is_fork_running(); }
     uint64_t get_copied_revision() const { return backup_.get_copied_revision(); }
     // The drives' verifications since whose start the root copy has been checked, successfully or not.
     std::vector<uint64_t> list_checked_verifications() const;

@@ -1,4 +1,4 @@
-// Detects a drive group that has restarted on old copies of its log devices, such as restored or cloned VMs.
+// Detects a drive group that has restarted on old copies of its log devices, such as restored or forked VMs.
 //
 // The evidence is any root or record that is known to have committed: from a root copy in the bucket, or from a
 // LogProgress. A takeover that depends on restarted drives stores no record or root before the verdict on their drive

@@ -37,7 +37,7 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
     return {};
 }
 
-// Tokens show nothing in a copy of the bucket, or if the source cannot upload. Its drives need no secret to answer.
+// Beacons show nothing in a copy of the bucket, or if the source cannot upload. Its drives need no secret to answer.
 Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
     bool is_served = false;
     ChannelHandler handler;
@@ -59,7 +59,7 @@ Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
     co_return is_served;
 }
 
-// The last token uploads of a stopped source can arrive late. Unlike renewals, they end.
+// The last beacon uploads of a stopped source can arrive late. Unlike renewals, they end.
 Task<ArrayActivity> probe_source(Runtime runtime, const ArraySummary& source, bool waits_for_stop) {
     const Instant deadline = runtime.executor.get_time() + kSourceStopTimeout;
     ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);

@@ -2,10 +2,10 @@
 
 #include <ranges>
 
+#include "catalog/lost_map.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 #include "common/names.h"
-#include "controller/lost_map.h"
-#include "controller/volume_deletion.h"
-#include "controller/volume_edits.h"
 #include "encryption/block_cipher.h"
 #include "log/restore_point_manifests.h"
 #include "restore/bucket_segments.h"
@@ -230,20 +230,21 @@ private:
                 .insert(segment.id);
         }
         if (context_.options.finds_degraded_volumes && !degraded_segments.empty()) {
-            const Result<AffectedViews> degraded = co_await find_views(degraded_segments);
+            const Result<AffectedDatasets> degraded = co_await find_datasets(degraded_segments);
             CO_RETURN_IF_ERROR(degraded.status());
             result_.degraded_volumes = degraded->volumes;
         }
-        const Result<AffectedViews> unreadable = co_await find_views(lost_segments);
+        const Result<AffectedDatasets> unreadable = co_await find_datasets(lost_segments);
         CO_RETURN_IF_ERROR(unreadable.status());
         result_.unreadable_volumes = unreadable->volumes;
         result_.unreadable_snapshots = unreadable->snapshots;
         co_return Status();
     }
 
-    Task<Result<AffectedViews>> find_views(const std::set<SegmentId>& segments) {
-        if (segments.empty() && !may_have_lost_sectors(runs_)) co_return AffectedViews();
-        Result<AffectedViews> found = co_await find_views_in_segments(reader_, runs_, *catalog_.version_tree, segments);
+    Task<Result<AffectedDatasets>> find_datasets(const std::set<SegmentId>& segments) {
+        if (segments.empty() && !may_have_lost_sectors(runs_)) co_return AffectedDatasets();
+        Result<AffectedDatasets> found =
+            co_await find_datasets_in_segments(reader_, runs_, *catalog_.version_tree, segments);
         if (!absl::IsDataLoss(found.status())) co_return found;
         const RunList scanned_runs = runs_;
         CO_RETURN_IF_ERROR(co_await load_newest_root());
@@ -261,7 +262,7 @@ private:
         BlockCipher cipher(keys, context_.runtime.random);
         for (const auto& [id, volume] : catalog_.volumes) {
             if (volume.shard != address_.shard || volume.is_deleting) continue;
-            const VersionFilter filter = *catalog_.version_tree->make_filter(volume.get_view());
+            const VersionFilter filter = *catalog_.version_tree->make_filter(volume.get_dataset());
             const FamilyId family = filter.get_family();
             RunMerger merger(reader_, runs_);  // The families of clones are not in ascending order.
             merger.set_key_range({make_block_key(family, volume.size_bytes), make_end_key(family)});
@@ -341,7 +342,7 @@ void reconcile_with_catalog(RestorePoint& point) {
     std::map<VolumeId, std::vector<VolumeId>> family_volumes;
     for (const Volume* volume : list_volume_entries(point.catalog)) {
         if (volume->is_deleting || volume->is_snapshot()) continue;
-        family_volumes[to_number(point.catalog.version_tree->get_family(volume->get_view().branch))].push_back(
+        family_volumes[to_number(point.catalog.version_tree->get_family(volume->get_dataset().branch))].push_back(
             volume->id);
     }
     for (InspectedShard& shard : point.shards) {
@@ -364,7 +365,7 @@ void reconcile_with_catalog(RestorePoint& point) {
     }
 }
 
-void omit_unrestorable_views(RestorePoint& point) {
+void omit_unrestorable_datasets(RestorePoint& point) {
     std::vector<Checkpoint> checkpoints;
     checkpoints.reserve(point.shards.size());
     for (const InspectedShard& shard : point.shards) {
@@ -372,12 +373,12 @@ void omit_unrestorable_views(RestorePoint& point) {
         // Every read of a shard without a root fails, so its snapshots are kept for their members in other shards.
         if (shard.is_root_lost) set_checkpoint_generation(checkpoints.back(), point.catalog.branches.next_generation);
     }
-    point.omitted_views = remove_unrestorable_views(point.catalog, checkpoints);
-    if (point.omitted_views.freed_volume_names.empty()) return;
+    point.omitted_datasets = remove_unrestorable_datasets(point.catalog, checkpoints);
+    if (point.omitted_datasets.freed_volume_names.empty()) return;
     point.omission.Update(make_error(
         StatusCode::kDataLoss,
         "the copy of the catalog predates the deletion or rollback of these volumes, which cannot be restored: {}",
-        fmt::join(point.omitted_views.freed_volume_names, ", ")));
+        fmt::join(point.omitted_datasets.freed_volume_names, ", ")));
 }
 
 // The shards can be earlier or later than the catalog.
@@ -561,7 +562,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         point->shards = *std::move(shards);
         if (!point->instant_ms) reconcile_with_catalog(*point);
         reconcile_encryption(*point);
-        omit_unrestorable_views(*point);
+        omit_unrestorable_datasets(*point);
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;
         if (lacks_data && !selected.earlier_manifests.empty()) {

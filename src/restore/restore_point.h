@@ -6,7 +6,7 @@
 #include "common/config.h"
 #include "format/root.h"
 #include "restore/bucket_discovery.h"
-#include "restore/restorable_views.h"
+#include "restore/restorable_datasets.h"
 
 namespace vdarray {
 
@@ -22,7 +22,7 @@ struct InspectedShard {
     std::map<VolumeId, uint64_t> extended_sizes;  // The end of the data, if that is beyond the catalog's size.
     std::set<VolumeId> unreadable_volumes;
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
-    std::set<VolumeView> unreadable_snapshots;
+    std::set<VolumeDataset> unreadable_snapshots;
     std::set<ArrayId> array_ids;  // Of the prefixes that hold its strips.
 };
 
@@ -42,9 +42,9 @@ struct RestorePoint {
     TimelineId timeline_id = kNoTimeline;
     // Unix time of the instant that all volumes share. Absent if each shard has its own.
     std::optional<uint64_t> instant_ms;
-    bool has_later_shards = false;  // See SelectedState.
-    Status omission;                // kDataLoss if the bucket has evidence of data that this restore point omits.
-    OmittedViews omitted_views;     // They were removed from `catalog`.
+    bool has_later_shards = false;     // See SelectedState.
+    Status omission;                   // kDataLoss if the bucket has evidence of data that this restore point omits.
+    OmittedDatasets omitted_datasets;  // They were removed from `catalog`.
     KeyList data_keys;
 
     // Also lists the snapshots that are unreadable.

@@ -98,7 +98,7 @@ private:
         return states;
     }
 
-    std::set<Epoch> list_views(const StoredState& head) const {
+    std::set<Epoch> list_datasets(const StoredState& head) const {
         std::set<Epoch> views;
         for (const auto& [timeline_id, view] : graph_.list_ancestors(head)) views.insert(view);
         return views;
@@ -129,12 +129,12 @@ private:
     // The root copies of the data shards then belong to the catalog's root copy, but not necessarily to a hold.
     Epoch get_first_known_view(const StoredState& head) const {
         const bool has_catalog_copy = std::ranges::count(states_, kNoHold, &StoredState::hold_id) > 0;
-        return head.has_timelines() || has_catalog_copy ? *list_views(head).begin() : Epoch{};
+        return head.has_timelines() || has_catalog_copy ? *list_datasets(head).begin() : Epoch{};
     }
 
     // A view after that of `head` can be a successor whose catalog was not uploaded, or a fork.
     Status check_root_copy_views(const StoredState& head, bool uses_root_copies) const {
-        const std::set<Epoch> views = list_views(head);
+        const std::set<Epoch> views = list_datasets(head);
         const Epoch first_view = get_first_known_view(head);
         for (const ArraySummary& copy : copies_) {
             for (const auto& [shard, root] : copy.root_copies) {
@@ -276,7 +276,7 @@ private:
 
     std::function<bool(Epoch)> make_view_filter(const StoredState& head) const {
         if (!selection_.timeline_id) return [](Epoch /*view*/) { return true; };
-        const std::set<Epoch> views = list_views(head);
+        const std::set<Epoch> views = list_datasets(head);
         std::set<Epoch> foreign_views;
         for (const StoredState* state : list_states(copies_)) {
             if (!graph_.is_ancestor(*state, head)) foreign_views.insert(state->catalog_root.epoch);

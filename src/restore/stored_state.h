@@ -1,7 +1,7 @@
 // The objects of one array that contain a catalog, and can therefore start a restore.
 #pragma once
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "format/restore_point_manifest.h"
 #include "io/runtime.h"
 #include "io/task.h"

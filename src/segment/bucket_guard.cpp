@@ -80,12 +80,12 @@ private:
         const std::vector<Promise<Status>> results = std::exchange(queued_checks_, {});
         const Clock& clock = requests_.get_executor();
         const Instant retry_deadline = clock.get_time() + kCheckRetryTimeout;
-        Result<Buffer> token;
+        Result<Buffer> beacon;
         for (int attempt_count = 0; attempt_count < kMaxCheckAttemptCount; ++attempt_count) {
-            token = co_await target_.get_object(check.key, std::nullopt);
-            if (!absl::IsUnavailable(token.status()) || clock.get_time() >= retry_deadline) break;
+            beacon = co_await target_.get_object(check.key, std::nullopt);
+            if (!absl::IsUnavailable(beacon.status()) || clock.get_time() >= retry_deadline) break;
         }
-        const Status status = check.check_object(token);
+        const Status status = check.check_object(beacon);
         if (!status.ok()) strip_check_expiry_time_ = Instant::min();
         for (const Promise<Status>& result : results) result.set_value(status);
     }
@@ -105,17 +105,17 @@ Runtime BucketGuard::protect_runtime(const Runtime& runtime) {
     Runtime protected_runtime = runtime.replace_object_store(
         *object_stores_.emplace_back(std::make_unique<GuardedObjectStore>(runtime, *this, *route_check_)));
     protected_runtime.bucket_generation = &generation_;
-    protected_runtime.clone_flag = &is_clone_running_;
+    protected_runtime.fork_flag = &is_fork_running_;
     return protected_runtime;
 }
 
-void BucketGuard::set_expected_token(const SetExpectedToken& expected) {
+void BucketGuard::set_expected_beacon(const SetExpectedBeacon& expected) {
     const uint64_t serial_number = expected.serial_number;
     if (std::exchange(expected_serial_numbers_[expected.controller], serial_number) == serial_number) return;
-    if (!is_rule_enabled(Rule::kVerifyBucketBeforeChange) || !is_rule_enabled(Rule::kVerifyWithFreshToken)) return;
+    if (!is_rule_enabled(Rule::kVerifyBucketBeforeChange) || !is_rule_enabled(Rule::kVerifyWithFreshBeacon)) return;
     route_check_->set_check(
-        {get_token_key(expected.array_id, expected.controller), [serial_number](const Buffer& object) {
-             return decode_bucket_token(object).value_or(BucketToken()).serial_number >= serial_number;
+        {get_beacon_key(expected.array_id, expected.controller), [serial_number](const Buffer& object) {
+             return decode_bucket_beacon(object).value_or(BucketBeacon()).serial_number >= serial_number;
          }});
 }
 
@@ -129,9 +129,9 @@ void BucketGuard::set_identity(BucketIdentity identity) {
     }
 }
 
-void BucketGuard::set_token_error(Status error) {
-    const std::scoped_lock lock(token_error_mutex_);
-    token_error_ = std::move(error);
+void BucketGuard::set_beacon_error(Status error) {
+    const std::scoped_lock lock(beacon_error_mutex_);
+    beacon_error_ = std::move(error);
 }
 
 Status BucketGuard::check_access() const {
@@ -140,19 +140,19 @@ Status BucketGuard::check_access() const {
     if (identity == BucketIdentity::kMismatched) {
         return absl::UnavailableError("the bucket that this node reaches is not the array's, or is a stale copy");
     }
-    const std::scoped_lock lock(token_error_mutex_);
+    const std::scoped_lock lock(beacon_error_mutex_);
     return make_error(StatusCode::kUnavailable, "the bucket has not yet been verified to be the array's{}{}",
-                      token_error_.ok() ? "" : ": ", get_message(token_error_));
+                      beacon_error_.ok() ? "" : ": ", get_message(beacon_error_));
 }
 
-Task<Result<std::optional<BucketToken>>> read_bucket_token(Runtime runtime, ReadBucketToken request) {
+Task<Result<std::optional<BucketBeacon>>> read_bucket_beacon(Runtime runtime, ReadBucketBeacon request) {
     const Result<Buffer> object =
-        co_await runtime.object_store.get_object(get_token_key(request.array_id, request.controller), std::nullopt);
-    if (absl::IsNotFound(object.status())) co_return std::optional<BucketToken>();
+        co_await runtime.object_store.get_object(get_beacon_key(request.array_id, request.controller), std::nullopt);
+    if (absl::IsNotFound(object.status())) co_return std::optional<BucketBeacon>();
     CO_RETURN_IF_ERROR(object.status());
-    const Result<BucketToken> token = decode_bucket_token(*object);
-    if (absl::IsFailedPrecondition(token.status())) co_return token.status();
-    co_return token.ok() ? std::optional(*token) : std::nullopt;
+    const Result<BucketBeacon> beacon = decode_bucket_beacon(*object);
+    if (absl::IsFailedPrecondition(beacon.status())) co_return beacon.status();
+    co_return beacon.ok() ? std::optional(*beacon) : std::nullopt;
 }
 
 }  // namespace vdarray

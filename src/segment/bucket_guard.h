@@ -18,7 +18,7 @@ class BucketGuard {
 public:
     // Returns `runtime` with an object store that lives as long as this object. Unless the identity is kVerified, it
     // answers with kUnavailable in place of a PUT, a DELETE, a listing, or a GET's kNotFound. It does the same unless
-    // it reads the expected token before a PUT or DELETE, and after a PUT, a listing or kNotFound, as a route can
+    // it reads the expected beacon before a PUT or DELETE, and after a PUT, a listing or kNotFound, as a route can
     // change at any time.
     Runtime protect_runtime(const Runtime& runtime);
 
@@ -27,29 +27,29 @@ public:
     void set_verdict(bool is_array_bucket) {
         set_identity(is_array_bucket ? BucketIdentity::kVerified : BucketIdentity::kMismatched);
     }
-    // The result of the node's last request for a token, which explains why it is unverified.
-    void set_token_error(Status error);
+    // The result of the node's last request for a beacon, which explains why it is unverified.
+    void set_beacon_error(Status error);
     Status check_access() const;
-    // Requests are checked against the token that changed last. Called by one thread.
-    void set_expected_token(const SetExpectedToken& expected);
-    // Precedes the acceptance of a bucket that has lost a token. It can be a copy with holds of its own, so a deletion
+    // Requests are checked against the beacon that changed last. Called by one thread.
+    void set_expected_beacon(const SetExpectedBeacon& expected);
+    // Precedes the acceptance of a bucket that has lost a beacon. It can be a copy with holds of its own, so a deletion
     // is not retried in a later generation without a new search for holds.
     void advance_generation() { ++generation_; }
-    // Whether another set of nodes with this array's id keeps replacing a controller's token.
-    void set_clone_running(bool is_running) { is_clone_running_ = is_running; }
+    // Whether another set of nodes with this array's id keeps replacing a controller's beacon.
+    void set_fork_running(bool is_running) { is_fork_running_ = is_running; }
 
 private:
     std::atomic<BucketIdentity> identity_ = BucketIdentity::kUnverified;
     std::atomic<uint64_t> generation_ = 0;
-    std::atomic<bool> is_clone_running_ = false;
-    mutable std::mutex token_error_mutex_;
-    Status token_error_;
+    std::atomic<bool> is_fork_running_ = false;
+    mutable std::mutex beacon_error_mutex_;
+    Status beacon_error_;
     std::map<ControllerIndex, uint64_t> expected_serial_numbers_;
     const std::shared_ptr<SharedRouteCheck> route_check_ = std::make_shared<SharedRouteCheck>();
     std::vector<std::unique_ptr<ObjectStore>> object_stores_;
 };
 
-// `runtime` must not be protected. Gives nullopt if the token is absent or malformed.
-Task<Result<std::optional<BucketToken>>> read_bucket_token(Runtime runtime, ReadBucketToken request);
+// `runtime` must not be protected. Gives nullopt if the beacon is absent or malformed.
+Task<Result<std::optional<BucketBeacon>>> read_bucket_beacon(Runtime runtime, ReadBucketBeacon request);
 
 }  // namespace vdarray

@@ -10,7 +10,7 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kTokenPollInterval = 500ms;
+constexpr Duration kBeaconPollInterval = 500ms;
 
 struct SourceObject {
     ObjectStore& object_store;
@@ -38,8 +38,8 @@ Task<Result<Buffer>> read_object_range(Runtime runtime, Lineage lineage, StripKe
     co_return result;
 }
 
-BucketToken decode_token(const Result<Buffer>& object) {
-    return object.ok() ? decode_bucket_token(*object).value_or(BucketToken()) : BucketToken();
+BucketBeacon decode_beacon(const Result<Buffer>& object) {
+    return object.ok() ? decode_bucket_beacon(*object).value_or(BucketBeacon()) : BucketBeacon();
 }
 
 }  // namespace
@@ -83,49 +83,49 @@ Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, Str
 }
 
 Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Duration renewal_timeout) {
-    struct Token {
+    struct Beacon {
         ObjectStore* object_store = nullptr;
         std::string key;
         uint64_t serial_number = 0;
         int renewal_count = 0;
     };
     bool has_failed = false;
-    const auto read_token = [&](ObjectStore& object_store, const std::string& key) {
+    const auto read_beacon = [&](ObjectStore& object_store, const std::string& key) {
         return retry_request(runtime.random, [&] { return object_store.get_object(key, std::nullopt); });
     };
-    Duration upload_time{};  // The longest that a token has reported. Each renewal takes that much longer.
-    const auto inspect_token = [&upload_time](const Result<Buffer>& object) {
-        const BucketToken token = decode_token(object);
-        upload_time = std::max<Duration>(upload_time, token.upload_duration_ms * 1ms);
-        return token.serial_number;
+    Duration upload_time{};  // The longest that a beacon has reported. Each renewal takes that much longer.
+    const auto inspect_beacon = [&upload_time](const Result<Buffer>& object) {
+        const BucketBeacon beacon = decode_beacon(object);
+        upload_time = std::max<Duration>(upload_time, beacon.upload_duration_ms * 1ms);
+        return beacon.serial_number;
     };
-    std::vector<Token> tokens;
+    std::vector<Beacon> beacons;
     bool is_denied = false;  // Credentials need to cover the array only in the bucket that has it.
     for (ObjectStore* object_store : get_object_stores(runtime)) {
         for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
-            const std::string key = get_token_key(array_id, controller);
-            const Result<Buffer> value = co_await read_token(*object_store, key);
+            const std::string key = get_beacon_key(array_id, controller);
+            const Result<Buffer> value = co_await read_beacon(*object_store, key);
             if (value.ok()) {
-                tokens.push_back({object_store, key, inspect_token(value)});
+                beacons.push_back({object_store, key, inspect_beacon(value)});
             } else if (!absl::IsNotFound(value.status())) {
                 (absl::IsPermissionDenied(value.status()) ? is_denied : has_failed) = true;
             }
         }
     }
-    if (tokens.empty()) co_return has_failed || is_denied ? ArrayActivity::kUnknown : ArrayActivity::kStopped;
+    if (beacons.empty()) co_return has_failed || is_denied ? ArrayActivity::kUnknown : ArrayActivity::kStopped;
     // One renewal can be a late PUT of a controller that has stopped. It can skip serial numbers, because an earlier
-    // late PUT can have replaced the token with an old one.
+    // late PUT can have replaced the beacon with an old one.
     int awaited_count = 1;
-    for (int poll_index = 0; poll_index < awaited_count * ((renewal_timeout + upload_time) / kTokenPollInterval);
+    for (int poll_index = 0; poll_index < awaited_count * ((renewal_timeout + upload_time) / kBeaconPollInterval);
          ++poll_index) {
-        co_await sleep_for(kTokenPollInterval);
-        for (Token& token : tokens) {
-            const Result<Buffer> value = co_await read_token(*token.object_store, token.key);
+        co_await sleep_for(kBeaconPollInterval);
+        for (Beacon& beacon : beacons) {
+            const Result<Buffer> value = co_await read_beacon(*beacon.object_store, beacon.key);
             if (!value.ok() && !absl::IsNotFound(value.status())) co_return ArrayActivity::kUnknown;
-            const uint64_t previous_serial_number = std::exchange(token.serial_number, inspect_token(value));
-            if (token.serial_number > previous_serial_number) ++token.renewal_count;
-            if (token.renewal_count > 1) co_return ArrayActivity::kRunning;
-            if (token.serial_number != previous_serial_number) awaited_count = 2;
+            const uint64_t previous_serial_number = std::exchange(beacon.serial_number, inspect_beacon(value));
+            if (beacon.serial_number > previous_serial_number) ++beacon.renewal_count;
+            if (beacon.renewal_count > 1) co_return ArrayActivity::kRunning;
+            if (beacon.serial_number != previous_serial_number) awaited_count = 2;
         }
     }
     co_return has_failed ? ArrayActivity::kUnknown : ArrayActivity::kStopped;

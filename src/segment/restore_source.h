@@ -18,9 +18,9 @@ Task<Result<Buffer>> read_strip_object(Runtime runtime, Lineage lineage, StripKe
 Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, StripKey key);
 
 enum class ArrayActivity { kUnknown, kStopped, kRunning };
-// Watches the array's bucket tokens for a few seconds. Gives kStopped at once if none exists, and kUnknown if a
+// Watches the array's bucket beacons for a few seconds. Gives kStopped at once if none exists, and kUnknown if a
 // request keeps failing. The default `renewal_timeout` is longer than two intervals between renewals. It is
-// extended by the upload time that the tokens report.
+// extended by the upload time that the beacons report.
 Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Duration renewal_timeout = 5s);
 
 // The bucket of [restore_source], if any, and then the array's own.

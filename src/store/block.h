@@ -51,14 +51,14 @@ using SectorMask = uint8_t;
 constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr SectorMask kAllSectors = 0xff;
 
-// A sector-aligned range of bytes of a view.
+// A sector-aligned range of bytes of a dataset.
 struct VolumeRange {
     BranchId branch = kNoBranch;
     uint64_t offset = 0;
     uint64_t length = 0;
     Generation generation = kHeadGeneration;
 
-    VolumeView get_view() const { return {branch, generation}; }
+    VolumeDataset get_dataset() const { return {branch, generation}; }
     KeyRange get_overlapped_keys() const {
         return {make_block_key(branch, offset), make_block_key(branch, offset + length + kBlockSize - 1)};
     }

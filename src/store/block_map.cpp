@@ -12,7 +12,7 @@ constexpr size_t kItemOverhead = 128;  // Bookkeeping and allocator rounding.
 constexpr size_t kMaxEvictionsPerQuery = 64;
 constexpr size_t kMaxEvictionsPerResize = 512;
 
-// The search of one run for the highest version of a block that a view sees.
+// The search of one run for the highest version of a block that a dataset sees.
 struct StackSearch {
     void search_page(const MapPage& page, BlockKey key, const VersionFilter& filter) {
         for (size_t row = page.find_first_row(key); row < page.get_row_count() && page.get_key(row) == key; ++row) {

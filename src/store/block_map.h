@@ -10,7 +10,7 @@
 namespace vdarray {
 
 struct EntryPosition {
-    // The entries that one view sees are ordered by descending version, and then from the newest run to the oldest.
+    // The entries that one dataset sees are ordered by descending version, and then from the newest run to the oldest.
     bool is_newer_than(const EntryPosition& other) const {
         return version != other.version ? version > other.version : run_index < other.run_index;
     }

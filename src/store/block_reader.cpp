@@ -17,7 +17,7 @@ constexpr uint64_t kBackgroundStripeSize = 4 * kMiB;
 constexpr size_t kMaxScansPerAllocationQuery = 32;
 constexpr size_t kMaxMemtableEntriesPerAllocationQuery = 1024;
 
-// Returns null if the view reads zeros.
+// Returns null if the dataset reads zeros.
 const MapEntry* find_visible_block(EntryStack stack, const VersionFilter& filter) {
     const auto entry =
         std::ranges::find_if(stack, [&](const MapEntry& next) { return filter.is_visible(next.version); });
@@ -51,9 +51,9 @@ Status make_data_loss_error(const VolumeRange& range) {
                       to_number(range.branch), range.offset, range.length);
 }
 
-Status make_removed_view_error(VolumeView view) {
-    return make_error(StatusCode::kNotFound, "branch={} has no view with generation={}", to_number(view.branch),
-                      view.generation);
+Status make_removed_dataset_error(VolumeDataset dataset) {
+    return make_error(StatusCode::kNotFound, "branch={} has no dataset with generation={}", to_number(dataset.branch),
+                      dataset.generation);
 }
 
 }  // namespace
@@ -90,8 +90,8 @@ Task<Result<Buffer>> BlockReader::read_range(VolumeRange range, TrafficClass tra
         }
         should_try = !data.ok() && co_await is_retryable(data.status(), merge_count, not_found_count);
     }
-    // A merge can have dropped versions of the view during the read.
-    if (is_view_removed(range.get_view())) co_return make_removed_view_error(range.get_view());
+    // A merge can have dropped versions of the dataset during the read.
+    if (is_dataset_removed(range.get_dataset())) co_return make_removed_dataset_error(range.get_dataset());
     if (!data.ok() || data->empty()) co_return make_data_loss_error(range);
     co_return data;
 }
@@ -150,7 +150,7 @@ Task<Status> BlockReader::plan_fetch(VolumeRange range, Sequence last_sequence, 
     const size_t first_index = fetch.images.size();
     fetch.images.resize(first_index + keys.get_block_count());
     const std::span images = std::span(fetch.images).subspan(first_index);
-    const std::optional<VersionFilter> filter = jobs_.get_version_tree()->make_filter(range.get_view());
+    const std::optional<VersionFilter> filter = jobs_.get_version_tree()->make_filter(range.get_dataset());
     if (!filter) co_return Status();
     for (FetchedRecords fetched;;) {
         for (size_t index = 0; index < images.size(); ++index) {
@@ -214,24 +214,24 @@ Task<Status> BlockReader::fill_from_incomplete_block(const RunList& runs, const 
 }
 
 Task<Result<std::vector<AllocationExtent>>> BlockReader::get_changes(VolumeRange range,
-                                                                     std::optional<VolumeView> base_view) {
-    std::vector<VolumeView> views{range.get_view()};
-    if (base_view) views.push_back(*base_view);
+                                                                     std::optional<VolumeDataset> base_dataset) {
+    std::vector<VolumeDataset> datasets{range.get_dataset()};
+    if (base_dataset) datasets.push_back(*base_dataset);
     std::vector<VersionFilter> filters;
-    for (const VolumeView view : views) {
-        std::optional<VersionFilter> filter = jobs_.get_version_tree()->make_filter(view);
-        if (!filter) co_return make_removed_view_error(view);
+    for (const VolumeDataset dataset : datasets) {
+        std::optional<VersionFilter> filter = jobs_.get_version_tree()->make_filter(dataset);
+        if (!filter) co_return make_removed_dataset_error(dataset);
         filters.push_back(*std::move(filter));
     }
-    Result<std::vector<AllocationExtent>> extents = co_await compare_views(range, filters);
-    for (const VolumeView view : views) {
-        if (is_view_removed(view)) co_return make_removed_view_error(view);
+    Result<std::vector<AllocationExtent>> extents = co_await compare_datasets(range, filters);
+    for (const VolumeDataset dataset : datasets) {
+        if (is_dataset_removed(dataset)) co_return make_removed_dataset_error(dataset);
     }
     co_return extents;
 }
 
-Task<Result<std::vector<AllocationExtent>>> BlockReader::compare_views(VolumeRange range,
-                                                                       std::span<const VersionFilter> filters) {
+Task<Result<std::vector<AllocationExtent>>> BlockReader::compare_datasets(VolumeRange range,
+                                                                          std::span<const VersionFilter> filters) {
     const FamilyId family = filters.front().get_family();
     const KeyRange keys = range.get_overlapped_keys().replace_prefix(range.branch, family);
     // A copying tool would skip a range that is reported as unchanged, or write zeros for an unallocated one.

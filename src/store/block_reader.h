@@ -18,13 +18,16 @@ public:
     Task<> read_blocks(std::span<const BlockKey> keys, Sequence last_sequence, std::span<BlockImage> images);
     // See the methods of Store.
     Task<Result<Buffer>> read_range(VolumeRange range, TrafficClass traffic_class);
-    // Without `base_view`, compares with an empty volume, which gives the allocation.
-    Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeRange range, std::optional<VolumeView> base_view);
+    // Without `base_dataset`, compares with an empty volume, which gives the allocation.
+    Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeRange range,
+                                                            std::optional<VolumeDataset> base_dataset);
     void set_map_cache_size(size_t size);
     void forget_restore_sources() { chunk_reader_.shard.lineage.source_ids = {}; }
 
 private:
-    bool is_view_removed(VolumeView view) const { return jobs_.get_version_tree()->is_view_removed(view); }
+    bool is_dataset_removed(VolumeDataset dataset) const {
+        return jobs_.get_version_tree()->is_dataset_removed(dataset);
+    }
     // Appends the blocks that `range` overlaps to `fetch`, as of `last_sequence`. Only `sectors` are needed.
     Task<Status> plan_fetch(VolumeRange range, Sequence last_sequence, BlockFetch& fetch,
                             SectorMask sectors = kAllSectors);
@@ -34,8 +37,8 @@ private:
     Task<Result<Buffer>> fetch_range_in_background(BlockFetch fetch, VolumeRange range) const;
     Task<Result<BlockFetch::Images>> try_read_blocks(std::span<const BlockKey> keys, Sequence last_sequence,
                                                      std::span<const BlockImage> images);
-    Task<Result<std::vector<AllocationExtent>>> compare_views(VolumeRange range,
-                                                              std::span<const VersionFilter> filters);
+    Task<Result<std::vector<AllocationExtent>>> compare_datasets(VolumeRange range,
+                                                                 std::span<const VersionFilter> filters);
     // `filters` are of the family of `range`. Returns at least the entries that they see.
     Task<Result<MapScan>> scan_entries(KeyRange range, std::span<const VersionFilter> filters);
     // Returns false if the manifest is unreadable.

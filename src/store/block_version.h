@@ -5,7 +5,7 @@
 namespace vdarray {
 
 // Tells the entries of one block of a family apart: a branch number above a generation. The first branch has number 0.
-// Of the versions that a view sees, the highest is the newest.
+// Of the versions that a dataset sees, the highest is the newest.
 using BlockVersion = uint64_t;
 
 constexpr unsigned kGenerationBits = 32;

@@ -17,7 +17,7 @@ EntryList collect_family_entries(const Memtable& memtable, const VersionTree& tr
     std::vector<EntryList> lists;
     lists.push_back(memtable.collect_entries(keys, std::numeric_limits<size_t>::max()));
     for (MapEntry& entry : lists.front()) {
-        // Every view sees version 0.
+        // Every dataset sees version 0.
         if (entry.is_tombstone() && memtable.get_dropped_families().contains(get_block_family(entry.keys.begin)))
             entry.version = 0;
     }

@@ -86,12 +86,12 @@ Instant Flusher::get_flush_deadline(const Memtable& memtable) const {
 
 Task<> Flusher::run_flush(Flush& flush) {
     // An earlier owner can have had a later catalog.
-    while (!jobs_.get_version_tree()->can_resolve_view({flush.memtable->get_highest_branch()})) {
+    while (!jobs_.get_version_tree()->can_resolve_dataset({flush.memtable->get_highest_branch()})) {
         co_await buffer_.get_change_condition().wait();
     }
     FlushInput input{flush.memtable, co_await read_earlier_blocks(*flush.memtable)};
     std::shared_ptr<const VersionTree> tree = manifest_.get_pruning_tree(flush.memtable->get_last_sequence());
-    if (!tree->can_resolve_view({flush.memtable->get_highest_branch()})) tree = jobs_.get_version_tree();
+    if (!tree->can_resolve_dataset({flush.memtable->get_highest_branch()})) tree = jobs_.get_version_tree();
     flush.output = co_await jobs_.run_job(
         [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); },
         flush.pin->get_size(), std::move(tree));

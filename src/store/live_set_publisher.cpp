@@ -106,10 +106,10 @@ private:
         redundancy.is_scanning_map = !has_scanned_ || report.unreadable_segments != scanned_segments_;
         // With unreadable segments, `may_affect_all_volumes` covers the first scan.
         redundancy.is_pending = !has_scanned_ && report.unreadable_segments.empty();
-        redundancy.may_affect_all_volumes = report.is_truncated || !scanned_views_.ok() ||
+        redundancy.may_affect_all_volumes = report.is_truncated || !scanned_datasets_.ok() ||
                                             !std::ranges::includes(scanned_segments_, report.unreadable_segments);
-        if (scanned_views_.ok()) {
-            const auto& [volumes, snapshots] = *scanned_views_;
+        if (scanned_datasets_.ok()) {
+            const auto& [volumes, snapshots] = *scanned_datasets_;
             redundancy.unreadable_volumes = {volumes.begin(), volumes.end()};
             std::copy_n(snapshots.begin(), std::min(snapshots.size(), ShardRedundancy::kMaxReportedSnapshotCount),
                         std::back_inserter(redundancy.unreadable_snapshots));
@@ -128,11 +128,11 @@ private:
         const Instant start_time = context_.executor.get_time();
         has_unscanned_lost_sectors_ = false;
         const std::shared_ptr<const VersionTree> tree = get_version_tree();
-        Result<AffectedViews> views = co_await find_views_in_segments(context_.reader, *runs, *tree, segments);
-        if (!views.ok() && segments.empty() && runs != runs_) co_return;  // A merge may have deleted the runs.
-        if (views.ok() && views->is_empty() && !has_unscanned_lost_sectors_) may_have_lost_sectors_ = false;
+        Result<AffectedDatasets> datasets = co_await find_datasets_in_segments(context_.reader, *runs, *tree, segments);
+        if (!datasets.ok() && segments.empty() && runs != runs_) co_return;  // A merge may have deleted the runs.
+        if (datasets.ok() && datasets->is_empty() && !has_unscanned_lost_sectors_) may_have_lost_sectors_ = false;
         has_scanned_ = true;
-        scanned_views_ = std::move(views);
+        scanned_datasets_ = std::move(datasets);
         scanned_segments_ = std::move(segments);
         runs.reset();
         const Duration duration = context_.executor.get_time() - start_time;
@@ -144,7 +144,7 @@ private:
     LiveSetSender sender_;
     std::shared_ptr<const RunList> runs_ = std::make_shared<const RunList>();
     std::set<SegmentId> scanned_segments_;
-    Result<AffectedViews> scanned_views_ = AffectedViews();
+    Result<AffectedDatasets> scanned_datasets_ = AffectedDatasets();
     Instant pause_end_time_ = Instant::min();
     bool has_scanned_ = false;
     bool may_have_lost_sectors_ = true;        // Only earlier format versions and forced takeovers store any.

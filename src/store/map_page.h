@@ -13,7 +13,7 @@ constexpr size_t kMaxPageEntryCount = 256;
 // `entries` holds 1 to kMaxPageEntryCount entries.
 Buffer encode_map_page(std::span<const MapEntry> entries);
 
-// A view of a well-formed page.
+// A dataset of a well-formed page.
 class MapPage {
 public:
     // Accepts any input. True if it is a page of ordered rows whose segment indexes are below `segment_count`.

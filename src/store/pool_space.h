@@ -32,7 +32,8 @@ struct SpaceUsage {
     uint64_t unmerged_bytes = 0;  // Flushed since the last pass: either new data or overwrites.
     uint64_t rebalance_remaining_bytes = 0;
     DriveGroupBytes drive_group_bytes;  // `stored_bytes`, without the segments that jobs have yet to write.
-    uint64_t released_bytes = 0;  // An estimate of the blocks that the next pass frees because their views are removed.
+    uint64_t released_bytes =
+        0;  // An estimate of the blocks that the next pass frees because their datasets are removed.
 
     VDARRAY_FIELDS(stored_bytes, dropped_bytes, live_bytes, unflushed_bytes, outage_bytes, unmerged_bytes,
                    rebalance_remaining_bytes, drive_group_bytes, released_bytes, deferred_bytes)

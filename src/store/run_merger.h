@@ -77,7 +77,7 @@ struct MergeOutput {
     RunPointer relocation_run;  // Null unless collection moved blocks. It shadows their entries in `merged_run`.
     std::vector<SegmentUsage> released_segments;
     bool is_partial = false;                // The merge stopped before the last key, so its inputs are still needed.
-    FamilyBlockCounts pruned_block_counts;  // Of the blocks that no view needs.
+    FamilyBlockCounts pruned_block_counts;  // Of the blocks that no dataset needs.
 };
 
 // Merges `runs`, which are adjacent and of one tier, into one run of the next tier.

@@ -20,11 +20,11 @@ struct ShardRedundancy {
     bool is_scanning_map = false;                 // `unreadable_volumes` is about to be updated.
     bool may_affect_all_volumes = false;          // Data is unreadable, and `unreadable_volumes` can be incomplete.
     std::vector<VolumeId> unreadable_volumes;
-    std::vector<VolumeView> unreadable_snapshots;    // Up to kMaxReportedSnapshotCount.
-    bool is_root_copy_absent = false;                // Or damaged, or not yet uploaded by this owner.
-    bool is_root_copy_superseded = false;            // A restore would use a copy of a later epoch.
-    bool is_clone_running = false;                   // See RootBackup::is_clone_running.
-    std::vector<uint64_t> checked_verification_ids;  // See ShardLog::list_checked_verifications.
+    std::vector<VolumeDataset> unreadable_snapshots;  // Up to kMaxReportedSnapshotCount.
+    bool is_root_copy_absent = false;                 // Or damaged, or not yet uploaded by this owner.
+    bool is_root_copy_superseded = false;             // A restore would use a copy of a later epoch.
+    bool is_fork_running = false;                     // See RootBackup::is_fork_running.
+    std::vector<uint64_t> checked_verification_ids;   // See ShardLog::list_checked_verifications.
     uint64_t root_revision = 0;
     uint64_t copied_root_revision = 0;  // Of the same epoch.
     // Ascending: the segments with a lost strip. Null without a comparison, and in messages.
@@ -32,7 +32,7 @@ struct ShardRedundancy {
 
     VDARRAY_FIELDS(is_pending, unsynchronized_drives, has_missing_copies, lost_strip_count, incomplete_segment_count,
                    unreadable_segment_count, is_scanning_map, may_affect_all_volumes, unreadable_volumes,
-                   unreadable_snapshots, is_root_copy_absent, is_root_copy_superseded, is_clone_running,
+                   unreadable_snapshots, is_root_copy_absent, is_root_copy_superseded, is_fork_running,
                    checked_verification_ids, root_revision, copied_root_revision)
 };
 

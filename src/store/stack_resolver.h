@@ -5,21 +5,21 @@
 
 namespace vdarray {
 
-// Finds the entry of a stack that each view sees, in a time that does not depend on the number of views.
+// Finds the entry of a stack that each dataset sees, in a time that does not depend on the number of datasets.
 class StackResolver {
 public:
     static constexpr uint32_t kNoNode = std::numeric_limits<uint32_t>::max();
 
-    // An entry from which some view descends.
+    // An entry from which some dataset descends.
     struct Node {
         uint32_t entry_index = 0;
         VersionTree::VersionScope scope;
-        uint32_t parent_index = kNoNode;  // Of the node that its views would see without it. Below the node's own.
-        uint32_t view_count = 0;          // Of the views that see it.
+        uint32_t parent_index = kNoNode;  // Of the node that its datasets would see without it. Below the node's own.
+        uint32_t dataset_count = 0;       // Of the datasets that see it.
     };
     struct Assignment {
         uint32_t node_index = 0;
-        ViewRange views;  // Not empty.
+        DatasetRange datasets;  // Not empty.
     };
 
     explicit StackResolver(const VersionTree& tree) : tree_(tree) {}
@@ -31,7 +31,7 @@ public:
     std::span<const uint32_t> get_unknown_entry_indexes() const { return unknown_entry_indexes_; }
 
 private:
-    void assign_views();
+    void assign_datasets();
 
     const VersionTree& tree_;
     std::vector<Node> nodes_;

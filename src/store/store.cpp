@@ -42,16 +42,17 @@ public:
         buffer_.add_record(std::move(record));
         if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
     }
-    Task<Result<Buffer>> read(VolumeView view, uint64_t offset, uint32_t length, TrafficClass traffic_class) override {
-        return reader_.read_range({view.branch, offset, length, view.generation}, traffic_class);
+    Task<Result<Buffer>> read(VolumeDataset dataset, uint64_t offset, uint32_t length,
+                              TrafficClass traffic_class) override {
+        return reader_.read_range({dataset.branch, offset, length, dataset.generation}, traffic_class);
     }
-    Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeView view, uint64_t offset,
+    Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeDataset dataset, uint64_t offset,
                                                                uint64_t length) override {
-        return reader_.get_changes({view.branch, offset, length, view.generation}, std::nullopt);
+        return reader_.get_changes({dataset.branch, offset, length, dataset.generation}, std::nullopt);
     }
-    Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeView view, VolumeView base_view, uint64_t offset,
-                                                            uint64_t length) override {
-        return reader_.get_changes({view.branch, offset, length, view.generation}, base_view);
+    Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeDataset dataset, VolumeDataset base_dataset,
+                                                            uint64_t offset, uint64_t length) override {
+        return reader_.get_changes({dataset.branch, offset, length, dataset.generation}, base_dataset);
     }
     void set_version_tree(std::shared_ptr<const VersionTree> tree) override {
         publisher_.set_version_tree(tree);
@@ -120,9 +121,9 @@ private:
         std::set<VolumeId> volumes(redundancy.unreadable_volumes.begin(), redundancy.unreadable_volumes.end());
         const VersionTree& tree = *jobs_.get_version_tree();
         for (const BranchId branch : replay_.list_branches_with_lost_writes()) {
-            if (const OwnedView* head = tree.find_view({branch})) {
+            if (const OwnedDataset* head = tree.find_dataset({branch})) {
                 volumes.insert(head->volume);
-            } else if (branch < kFirstDerivedBranchId && !tree.is_view_removed({branch})) {
+            } else if (branch < kFirstDerivedBranchId && !tree.is_dataset_removed({branch})) {
                 volumes.insert(to_number(branch));
             }
         }

@@ -35,7 +35,7 @@ public:
     // Reads the newest checkpoint in the bucket. Unlike the other calls, it can fail.
     virtual Task<Result<Checkpoint>> read_copied_checkpoint() = 0;
     // Lists the bucket. Returns once is_segment_held and is_segment_retained cover every hold and restore point there,
-    // and no clone of the array is active.
+    // and no fork of the array is active.
     virtual Task<> find_holds() = 0;
     // Returns once the drives have confirmed the epoch in reply to a message sent after this call.
     virtual Task<> confirm_epoch() = 0;
@@ -108,17 +108,17 @@ public:
     // reads: a write that covers part of a block is merged when it is read or flushed.
     virtual void apply(Record record) = 0;
     // The result includes every record applied before the task started, and each record wholly or not at all.
-    // `length` is at most kMaxTransferSize. The errors are kDataLoss, and kNotFound if the view has been removed.
+    // `length` is at most kMaxTransferSize. The errors are kDataLoss, and kNotFound if the dataset has been removed.
     // With TrafficClass::kBulk, a bulk read thread fetches and decodes the flushed blocks.
-    virtual Task<Result<Buffer>> read(VolumeView view, uint64_t offset, uint32_t length,
+    virtual Task<Result<Buffer>> read(VolumeDataset dataset, uint64_t offset, uint32_t length,
                                       TrafficClass traffic_class = TrafficClass::kLowLatency) = 0;
     // Describes a non-empty prefix of the range, with bounded work.
-    virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeView view, uint64_t offset,
+    virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeDataset dataset, uint64_t offset,
                                                                        uint64_t length) = 0;
-    // Likewise, but `is_allocated` marks the blocks that may differ between the views.
-    virtual Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeView view, VolumeView base_view,
+    // Likewise, but `is_allocated` marks the blocks that may differ between the datasets.
+    virtual Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeDataset dataset, VolumeDataset base_dataset,
                                                                     uint64_t offset, uint64_t length) = 0;
-    // Sets the views whose blocks are kept. The tree must resolve every view and branch that is read or written.
+    // Sets the datasets whose blocks are kept. The tree must resolve every dataset and branch that is read or written.
     virtual void set_version_tree(std::shared_ptr<const VersionTree> tree) = 0;
     // Returns that of the next record, once StoreLog::scan_recovered_headers has returned.
     virtual Generation get_generation() const = 0;

@@ -40,7 +40,7 @@ void VersionPruner::mark_used_nodes(EntryStack stack) {
     is_used_.assign(nodes.size(), false);
     for (size_t index = nodes.size(); index-- > 0;) {
         const StackResolver::Node& node = nodes[index];
-        is_used_[index] |= node.view_count > 0;
+        is_used_[index] |= node.dataset_count > 0;
         if (is_used_[index] && stack[node.entry_index].is_incomplete() && node.parent_index != StackResolver::kNoNode)
             is_used_[node.parent_index] = true;
     }

@@ -5,11 +5,11 @@
 
 namespace vdarray {
 
-// Removes the entries that no view needs from the merge of adjacent runs.
+// Removes the entries that no dataset needs from the merge of adjacent runs.
 class VersionPruner {
 public:
     // `is_base` means that no older run exists. Tombstones that hide no block are then removed too, and generations are
-    // lowered as far as no view can tell, so that a volume without snapshots has only version 0.
+    // lowered as far as no dataset can tell, so that a volume without snapshots has only version 0.
     VersionPruner(const VersionTree& tree, const ShardAddress& shard, bool is_base)
         : tree_(tree), shard_(shard), is_base_(is_base), resolver_(tree) {}
 
@@ -33,7 +33,7 @@ private:
     std::optional<FamilyId> last_family_;
     bool is_last_family_plain_ = false;
     std::vector<uint8_t> is_needed_;  // By entry.
-    std::vector<uint8_t> is_used_;    // By node: a view sees the entry, or reads it through incomplete ones.
+    std::vector<uint8_t> is_used_;    // By node: a dataset sees the entry, or reads it through incomplete ones.
     std::vector<uint8_t> has_data_;   // By node: the nearest used entry from there to the root is a block.
 };
 

@@ -8,38 +8,40 @@
 namespace vdarray {
 namespace {
 
-Generation get_generation_limit(VolumeView view) { return view.is_head() ? VersionTree::kNoLimit : view.generation; }
+Generation get_generation_limit(VolumeDataset dataset) {
+    return dataset.is_head() ? VersionTree::kNoLimit : dataset.generation;
+}
 
-// A view of a branch, or a branch that derives from it.
+// A dataset of a branch, or a branch that derives from it.
 struct CutSource {
     std::pair<Generation, BranchId> get_order() const { return {limit, child == nullptr ? kNoBranch : child->id}; }
 
     Generation limit = 0;
-    const OwnedView* view = nullptr;
+    const OwnedDataset* dataset = nullptr;
     VersionTree::Branch* child = nullptr;
 };
 
 }  // namespace
 
-VersionTree::VersionTree(const BranchTable& table, VolumeId next_volume_id, std::span<const OwnedView> views)
+VersionTree::VersionTree(const BranchTable& table, VolumeId next_volume_id, std::span<const OwnedDataset> datasets)
     : next_volume_id_(next_volume_id),
       next_branch_id_(table.next_branch_id),
       next_generation_(table.next_generation),
       skipped_branches_(table.skipped_branches) {
-    add_branches(table, views);
-    number_views(views);
+    add_branches(table, datasets);
+    number_datasets(datasets);
     for (Branch& branch : branches_) {
         if (branch.parent == nullptr) branch.fingerprint = compute_fingerprint(branch);
     }
 }
 
-void VersionTree::add_branches(const BranchTable& table, std::span<const OwnedView> views) {
+void VersionTree::add_branches(const BranchTable& table, std::span<const OwnedDataset> datasets) {
     std::vector<FamilyId> families;
     const auto add_family = [&](BranchId id) {
         if (id < kFirstDerivedBranchId && branches_by_id_.try_emplace(id).second)
             families.push_back(get_first_branch_family(id));
     };
-    for (const OwnedView& owned : views) add_family(owned.view.branch);
+    for (const OwnedDataset& owned : datasets) add_family(owned.dataset.branch);
     for (const auto& [id, origin] : table.origins) add_family(origin.branch);
     std::ranges::sort(families);
 
@@ -63,53 +65,53 @@ void VersionTree::add_branches(const BranchTable& table, std::span<const OwnedVi
     }
 }
 
-void VersionTree::number_views(std::span<const OwnedView> views) {
+void VersionTree::number_datasets(std::span<const OwnedDataset> datasets) {
     std::vector<std::vector<CutSource>> sources(branches_.size());
-    std::vector<uint32_t> view_counts(branches_.size());
-    for (const OwnedView& owned : views) {
-        const size_t index = &get_branch(owned.view.branch) - branches_.data();
-        sources[index].push_back({.limit = get_generation_limit(owned.view), .view = &owned});
-        ++view_counts[index];
-        if (owned.view.is_head()) heads_.insert(owned.view.branch);
+    std::vector<uint32_t> dataset_counts(branches_.size());
+    for (const OwnedDataset& owned : datasets) {
+        const size_t index = &get_branch(owned.dataset.branch) - branches_.data();
+        sources[index].push_back({.limit = get_generation_limit(owned.dataset), .dataset = &owned});
+        ++dataset_counts[index];
+        if (owned.dataset.is_head()) heads_.insert(owned.dataset.branch);
     }
     for (size_t index = branches_.size(); index-- > 0;) {
         Branch& branch = branches_[index];
         if (branch.parent == nullptr) break;
         const size_t parent_index = branch.parent - branches_.data();
         sources[parent_index].push_back({.limit = branch.origin_generation, .child = &branch});
-        view_counts[parent_index] += view_counts[index];
+        dataset_counts[parent_index] += dataset_counts[index];
     }
 
-    views_.resize(views.size());
-    uint32_t next_family_view = 0;
+    datasets_.resize(datasets.size());
+    uint32_t next_family_dataset = 0;
     for (size_t index = 0; index < branches_.size(); ++index) {
         Branch& branch = branches_[index];
         if (branch.parent == nullptr) {
-            branch.views.begin = next_family_view;
-            next_family_view += view_counts[index];
+            branch.datasets.begin = next_family_dataset;
+            next_family_dataset += dataset_counts[index];
         }
         std::ranges::sort(sources[index], {}, &CutSource::get_order);
-        branch.views.end = branch.views.begin;
+        branch.datasets.end = branch.datasets.begin;
         branch.cuts.reserve(sources[index].size());
         for (const CutSource& source : sources[index]) {
-            branch.cuts.push_back({source.limit, branch.views.end});
-            if (source.view != nullptr) {
-                views_[branch.views.end++] = *source.view;
+            branch.cuts.push_back({source.limit, branch.datasets.end});
+            if (source.dataset != nullptr) {
+                datasets_[branch.datasets.end++] = *source.dataset;
             } else {
-                source.child->views.begin = branch.views.end;
-                branch.views.end += view_counts[source.child - branches_.data()];
+                source.child->datasets.begin = branch.datasets.end;
+                branch.datasets.end += dataset_counts[source.child - branches_.data()];
             }
         }
     }
 }
 
 uint64_t VersionTree::compute_fingerprint(const Branch& first_branch) const {
-    const std::span views = get_views().subspan(first_branch.views.begin, first_branch.views.get_count());
-    if (views.empty() || (views.size() == 1 && views.front().view == VolumeView{first_branch.id}))
+    const std::span datasets = get_datasets().subspan(first_branch.datasets.begin, first_branch.datasets.get_count());
+    if (datasets.empty() || (datasets.size() == 1 && datasets.front().dataset == VolumeDataset{first_branch.id}))
         return kPlainFingerprint;
     uint64_t fingerprint = kPlainFingerprint + 1;
-    for (const auto& [view, volume] : views) {
-        fingerprint += SeededRandom(make_block_version(view.branch, view.generation)).generate_uint64();
+    for (const auto& [dataset, volume] : datasets) {
+        fingerprint += SeededRandom(make_block_version(dataset.branch, dataset.generation)).generate_uint64();
     }
     return fingerprint;
 }
@@ -136,28 +138,28 @@ FamilyId VersionTree::get_family(BranchId branch) const {
     return derived_branch == nullptr ? get_first_branch_family(branch) : derived_branch->family;
 }
 
-const OwnedView* VersionTree::find_view(VolumeView view) const {
-    const Branch* branch = find_branch(view.branch);
+const OwnedDataset* VersionTree::find_dataset(VolumeDataset dataset) const {
+    const Branch* branch = find_branch(dataset.branch);
     if (branch == nullptr || branch->cuts.empty()) return nullptr;
-    // A view precedes the branches that derive from it.
-    const auto cut = view.is_head() ? branch->cuts.end() - 1
-                                    : std::ranges::lower_bound(branch->cuts, view.generation, {}, &Cut::limit);
-    if (cut == branch->cuts.end() || cut->first_view == branch->views.end) return nullptr;
-    return views_[cut->first_view].view == view ? &views_[cut->first_view] : nullptr;
+    // A dataset precedes the branches that derive from it.
+    const auto cut = dataset.is_head() ? branch->cuts.end() - 1
+                                       : std::ranges::lower_bound(branch->cuts, dataset.generation, {}, &Cut::limit);
+    if (cut == branch->cuts.end() || cut->first_dataset == branch->datasets.end) return nullptr;
+    return datasets_[cut->first_dataset].dataset == dataset ? &datasets_[cut->first_dataset] : nullptr;
 }
 
-bool VersionTree::is_view_removed(VolumeView view) const {
-    if (view.is_head() && heads_.contains(view.branch)) return false;
-    const bool is_branch_known = to_number(view.branch) < next_volume_id_ || view.branch >= kFirstDerivedBranchId;
-    return is_branch_known && can_resolve_view(view) && find_view(view) == nullptr;
+bool VersionTree::is_dataset_removed(VolumeDataset dataset) const {
+    if (dataset.is_head() && heads_.contains(dataset.branch)) return false;
+    const bool is_branch_known = to_number(dataset.branch) < next_volume_id_ || dataset.branch >= kFirstDerivedBranchId;
+    return is_branch_known && can_resolve_dataset(dataset) && find_dataset(dataset) == nullptr;
 }
 
-std::optional<VersionFilter> VersionTree::make_filter(VolumeView view) const {
-    if (view.branch < kFirstDerivedBranchId)
-        return VersionFilter(get_first_branch_family(view.branch), get_generation_limit(view));
-    const Branch* branch = find_branch(view.branch);
+std::optional<VersionFilter> VersionTree::make_filter(VolumeDataset dataset) const {
+    if (dataset.branch < kFirstDerivedBranchId)
+        return VersionFilter(get_first_branch_family(dataset.branch), get_generation_limit(dataset));
+    const Branch* branch = find_branch(dataset.branch);
     if (branch == nullptr) return std::nullopt;
-    return VersionFilter(branch->family, get_generation_limit(view), {shared_from_this(), branch});
+    return VersionFilter(branch->family, get_generation_limit(dataset), {shared_from_this(), branch});
 }
 
 std::optional<VersionTree::VersionScope> VersionTree::find_scope(FamilyId family, BlockVersion version) const {
@@ -165,19 +167,19 @@ std::optional<VersionTree::VersionScope> VersionTree::find_scope(FamilyId family
     const Generation generation = get_version_generation(version);
     if (id >= next_branch_id_ || generation >= next_generation_) return std::nullopt;
     const Branch* branch = find_branch(id);
-    if (branch == nullptr || branch->family != family || branch->views.get_count() == 0) {
-        if (get_family_views(family).get_count() == 0 || is_branch_skipped(id)) return std::nullopt;
+    if (branch == nullptr || branch->family != family || branch->datasets.get_count() == 0) {
+        if (get_family_datasets(family).get_count() == 0 || is_branch_skipped(id)) return std::nullopt;
         return VersionScope();
     }
     const auto cut = std::ranges::upper_bound(branch->cuts, generation, {}, &Cut::limit);
     if (cut == branch->cuts.end()) return VersionScope();
     const Generation lowest_generation = cut == branch->cuts.begin() ? branch->origin_generation : (cut - 1)->limit;
-    return VersionScope{{cut->first_view, branch->views.end}, make_block_version(id, lowest_generation)};
+    return VersionScope{{cut->first_dataset, branch->datasets.end}, make_block_version(id, lowest_generation)};
 }
 
-ViewRange VersionTree::get_family_views(FamilyId family) const {
+DatasetRange VersionTree::get_family_datasets(FamilyId family) const {
     const Branch* branch = find_branch(get_first_branch(family));
-    return branch == nullptr ? ViewRange() : branch->views;
+    return branch == nullptr ? DatasetRange() : branch->datasets;
 }
 
 uint64_t VersionTree::get_fingerprint(FamilyId family) const {

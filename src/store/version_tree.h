@@ -1,9 +1,9 @@
 // Which volumes and snapshots see which versions of a block, as of one catalog. Immutable, and shared by all threads.
 //
-// The views are numbered depth-first, so those that descend from one version are consecutive. An id or a generation
-// that the catalog has yet to allocate is unknown, and its versions are kept. A later catalog derives new views only
+// The datasets are numbered depth-first, so those that descend from one version are consecutive. An id or a generation
+// that the catalog has yet to allocate is unknown, and its versions are kept. A later catalog derives new datasets only
 // from heads and snapshots that this one has or does not know, so an outdated tree keeps all that a later one needs.
-// A family without views and a skipped branch are unknown too: only Operation::kDropVolume deletes a whole family.
+// A family without datasets and a skipped branch are unknown too: only Operation::kDropVolume deletes a whole family.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,8 +18,8 @@
 
 namespace vdarray {
 
-// Indexes into VersionTree::get_views().
-struct ViewRange {
+// Indexes into VersionTree::get_datasets().
+struct DatasetRange {
     uint32_t begin = 0;
     uint32_t end = 0;
 
@@ -30,15 +30,15 @@ class VersionFilter;
 
 class VersionTree : public std::enable_shared_from_this<VersionTree> {
 public:
-    // The fingerprint of a family that is unknown, or whose only view is the head of its first branch.
+    // The fingerprint of a family that is unknown, or whose only dataset is the head of its first branch.
     static constexpr uint64_t kPlainFingerprint = 0;
     static constexpr Generation kNoLimit = std::numeric_limits<Generation>::max();
 
-    // A snapshot, a derived branch or the head. Its views, and all later ones of the branch, see the generations below
-    // `limit`.
+    // A snapshot, a derived branch or the head. Its datasets, and all later ones of the branch, see the generations
+    // below `limit`.
     struct Cut {
         Generation limit = 0;
-        uint32_t first_view = 0;
+        uint32_t first_dataset = 0;
     };
     struct Branch {
         BranchId id = kNoBranch;
@@ -47,42 +47,42 @@ public:
         uint32_t depth = 0;
         const Branch* parent = nullptr;
         const Branch* jump_target = nullptr;  // An ancestor. Any other is reached in logarithmically many steps.
-        ViewRange views;                      // Including those of the descendants.
+        DatasetRange datasets;                // Including those of the descendants.
         std::vector<Cut> cuts;                // Ascending.
         uint64_t fingerprint = 0;             // Only in a first branch.
     };
     struct VersionScope {
-        ViewRange views;                  // They see the version, unless they see a higher one.
-        BlockVersion lowest_version = 0;  // The lowest one of the branch with the same views.
+        DatasetRange datasets;            // They see the version, unless they see a higher one.
+        BlockVersion lowest_version = 0;  // The lowest one of the branch with the same datasets.
     };
 
     // Knows nothing.
     VersionTree() = default;
-    VersionTree(const BranchTable& table, VolumeId next_volume_id, std::span<const OwnedView> views);
+    VersionTree(const BranchTable& table, VolumeId next_volume_id, std::span<const OwnedDataset> datasets);
     VersionTree(const VersionTree&) = delete;
 
-    // False if `view` needs a later catalog. The head of a first branch never does.
-    bool can_resolve_view(VolumeView view) const {
-        return view.branch < next_branch_id_ && view.generation < next_generation_;
+    // False if `dataset` needs a later catalog. The head of a first branch never does.
+    bool can_resolve_dataset(VolumeDataset dataset) const {
+        return dataset.branch < next_branch_id_ && dataset.generation < next_generation_;
     }
-    const OwnedView* find_view(VolumeView view) const;
-    // True if the catalog has allocated `view`, and does not have it.
-    bool is_view_removed(VolumeView view) const;
-    // Returns nullopt if the tree lacks the derived branch of `view`.
-    std::optional<VersionFilter> make_filter(VolumeView view) const;
+    const OwnedDataset* find_dataset(VolumeDataset dataset) const;
+    // True if the catalog has allocated `dataset`, and does not have it.
+    bool is_dataset_removed(VolumeDataset dataset) const;
+    // Returns nullopt if the tree lacks the derived branch of `dataset`.
+    std::optional<VersionFilter> make_filter(VolumeDataset dataset) const;
     // A branch that the tree lacks counts as a first branch.
     FamilyId get_family(BranchId branch) const;
     // Returns nullopt if the version is unknown.
     std::optional<VersionScope> find_scope(FamilyId family, BlockVersion version) const;
 
-    std::span<const OwnedView> get_views() const { return views_; }
-    ViewRange get_family_views(FamilyId family) const;
-    // Changes with the views of `family`.
+    std::span<const OwnedDataset> get_datasets() const { return datasets_; }
+    DatasetRange get_family_datasets(FamilyId family) const;
+    // Changes with the datasets of `family`.
     uint64_t get_fingerprint(FamilyId family) const;
 
 private:
-    void add_branches(const BranchTable& table, std::span<const OwnedView> views);
-    void number_views(std::span<const OwnedView> views);
+    void add_branches(const BranchTable& table, std::span<const OwnedDataset> datasets);
+    void number_datasets(std::span<const OwnedDataset> datasets);
     uint64_t compute_fingerprint(const Branch& first_branch) const;
     const Branch* find_branch(BranchId id) const;
     Branch& get_branch(BranchId id);
@@ -94,11 +94,11 @@ private:
     std::map<BranchId, BranchId> skipped_branches_;
     std::vector<Branch> branches_;  // Ascending, so each follows its parent.
     absl::flat_hash_map<BranchId, Branch*> branches_by_id_;
-    std::vector<OwnedView> views_;
-    absl::flat_hash_set<BranchId> heads_;  // Spares each request the cache misses of find_view.
+    std::vector<OwnedDataset> datasets_;
+    absl::flat_hash_set<BranchId> heads_;  // Spares each request the cache misses of find_dataset.
 };
 
-// The versions that one view sees.
+// The versions that one dataset sees.
 class VersionFilter {
 public:
     explicit VersionFilter(FamilyId family, Generation limit = VersionTree::kNoLimit,
@@ -123,7 +123,7 @@ public:
 private:
     FamilyId family_;
     Generation limit_;
-    std::shared_ptr<const VersionTree::Branch> derived_branch_;  // Null for a view of the first branch.
+    std::shared_ptr<const VersionTree::Branch> derived_branch_;  // Null for a dataset of the first branch.
 };
 
 }  // namespace vdarray

@@ -11,7 +11,7 @@ namespace {
 class DamageScan {
 public:
     DamageScan(const VersionTree& tree, const RunMerger& merger, const std::set<SegmentId>& segments)
-        : tree_(tree), merger_(merger), resolver_(tree), range_ends_(tree.get_views().size()) {
+        : tree_(tree), merger_(merger), resolver_(tree), range_ends_(tree.get_datasets().size()) {
         for (const SegmentUsage& segment : merger.get_segments())
             is_segment_damaged_.push_back(segments.contains(segment.id));
     }
@@ -31,20 +31,20 @@ public:
                 merger_.get_incomplete_block(entry).fallback == IncompleteBlock::Fallback::kOlderEntries;
             is_node_damaged.push_back(is_damaged(entry) || (needs_parent && is_node_damaged[node.parent_index]));
         }
-        for (const auto& [node_index, views] : resolver_.get_assignments()) {
+        for (const auto& [node_index, datasets] : resolver_.get_assignments()) {
             if (!is_node_damaged[node_index]) continue;
-            range_ends_[views.begin] = std::max(range_ends_[views.begin], views.end);
+            range_ends_[datasets.begin] = std::max(range_ends_[datasets.begin], datasets.end);
         }
     }
 
-    AffectedViews take_result() {
+    AffectedDatasets take_result() {
         for (uint32_t index = 0, end = 0; index < range_ends_.size(); ++index) {
             end = std::max(end, range_ends_[index]);
             if (index >= end) continue;
-            if (const auto& [view, volume] = tree_.get_views()[index]; view.is_head()) {
+            if (const auto& [dataset, volume] = tree_.get_datasets()[index]; dataset.is_head()) {
                 result_.volumes.insert(volume);
             } else {
-                result_.snapshots.insert(view);
+                result_.snapshots.insert(dataset);
             }
         }
         return std::move(result_);
@@ -65,8 +65,8 @@ private:
     const RunMerger& merger_;
     StackResolver resolver_;
     std::vector<bool> is_segment_damaged_;
-    std::vector<uint32_t> range_ends_;  // Of the longest affected range of views that begins at each index.
-    AffectedViews result_;
+    std::vector<uint32_t> range_ends_;  // Of the longest affected range of datasets that begins at each index.
+    AffectedDatasets result_;
 };
 
 }  // namespace
@@ -79,8 +79,8 @@ bool may_have_lost_sectors(const RunList& runs) {
     });
 }
 
-Task<Result<AffectedViews>> find_views_in_segments(const ChunkReader& reader, const RunList& runs,
-                                                   const VersionTree& tree, const std::set<SegmentId>& segments) {
+Task<Result<AffectedDatasets>> find_datasets_in_segments(const ChunkReader& reader, const RunList& runs,
+                                                         const VersionTree& tree, const std::set<SegmentId>& segments) {
     RunMerger merger(reader, runs);
     DamageScan scan(tree, merger, segments);
     while (!merger.is_finished()) {

@@ -24,12 +24,12 @@ struct VolumeUsage {
 
 using FamilyBlockCounts = std::map<FamilyId, uint64_t>;
 
-// How the views of a family that is not plain share its blocks.
+// How the datasets of a family that is not plain share its blocks.
 struct FamilyUsage {
     uint64_t fingerprint = 0;     // VersionTree::get_fingerprint when the count began.
     uint64_t snapshot_bytes = 0;  // The stored bytes that no head sees.
     std::map<VolumeId, VolumeUsage> volumes;
-    std::map<VolumeView, uint64_t> exclusive_bytes;  // Of the snapshots that have any. See SnapshotUsage.
+    std::map<VolumeDataset, uint64_t> exclusive_bytes;  // Of the snapshots that have any. See SnapshotUsage.
 
     VDARRAY_FIELDS(fingerprint, snapshot_bytes, volumes, exclusive_bytes)
 };

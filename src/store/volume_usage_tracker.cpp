@@ -51,9 +51,9 @@ Task<Result<BlockCounts>> count_blocks(const JobContext& context, const RunList&
 
 }  // namespace
 
-bool VolumeUsageTracker::VolumeCount::is_outdated(uint64_t fingerprint, bool is_view_scan_due) const {
+bool VolumeUsageTracker::VolumeCount::is_outdated(uint64_t fingerprint, bool is_dataset_scan_due) const {
     const bool is_small = usage.block_count <= kMaxSmallVolumeBlockCount;
-    if ((needs_scan || family.fingerprint != fingerprint) && (is_small || is_view_scan_due)) return true;
+    if ((needs_scan || family.fingerprint != fingerprint) && (is_small || is_dataset_scan_due)) return true;
     return changed_block_count > (is_small ? 0 : kMaxChangedFraction * usage.block_count);
 }
 
@@ -79,7 +79,7 @@ std::vector<VolumeUsage> VolumeUsageTracker::get_usages() const {
 std::vector<SnapshotUsage> VolumeUsageTracker::get_snapshot_usages() const {
     std::vector<SnapshotUsage> usages;
     for (const auto& [volume, count] : volumes_) {
-        for (const auto& [view, size] : count.family.exclusive_bytes) usages.push_back({view, size});
+        for (const auto& [dataset, size] : count.family.exclusive_bytes) usages.push_back({dataset, size});
     }
     return usages;
 }
@@ -130,11 +130,11 @@ void VolumeUsageTracker::adopt_base_run() {
     if (!is_base_run_adopted()) {
         for (auto& [volume, count] : volumes_) {
             count.released_bytes = 0;
-            count.have_views_changed = false;
+            count.have_datasets_changed = false;
         }
         std::erase_if(dropped_bytes_, [&](const auto& entry) {
             return runs.empty() || find_volume_usage(runs.back()->footer.volumes, entry.first).block_count == 0 ||
-                   jobs_.get_version_tree()->get_family_views(entry.first).get_count() > 0;
+                   jobs_.get_version_tree()->get_family_datasets(entry.first).get_count() > 0;
         });
     }
     if (runs.empty()) return;
@@ -149,36 +149,36 @@ void VolumeUsageTracker::adopt_base_run() {
     }
     for (auto& [volume, count] : counts) {
         const uint64_t fingerprint = jobs_.get_version_tree()->get_fingerprint(volume);
-        const bool has_other_views = count.family.fingerprint != fingerprint;
+        const bool has_other_datasets = count.family.fingerprint != fingerprint;
         const auto [entry, is_new] = volumes_.try_emplace(volume);
         VolumeCount& known = entry->second;
-        if (is_new || (!has_other_views && count.changed_block_count < known.changed_block_count)) {
+        if (is_new || (!has_other_datasets && count.changed_block_count < known.changed_block_count)) {
             known = std::move(count);
         }
-        if (has_other_views) known.needs_scan = known.have_views_changed = true;
+        if (has_other_datasets) known.needs_scan = known.have_datasets_changed = true;
     }
 }
 
 Task<> VolumeUsageTracker::scan_periodically() {
-    // A schedule changes the views of every volume with each snapshot, which must not keep a large map being read.
-    for (Instant next_view_scan_time;;) {
+    // A schedule changes the datasets of every volume with each snapshot, which must not keep a large map being read.
+    for (Instant next_dataset_scan_time;;) {
         const Instant start_time = scope_.get_executor().get_time();
-        const bool is_view_scan_due = is_pool_nearly_full_ || start_time >= next_view_scan_time;
-        co_await scan_outdated_volumes(is_view_scan_due);
+        const bool is_dataset_scan_due = is_pool_nearly_full_ || start_time >= next_dataset_scan_time;
+        co_await scan_outdated_volumes(is_dataset_scan_due);
         const Duration duration = scope_.get_executor().get_time() - start_time;
-        if (is_view_scan_due) next_view_scan_time = start_time + kIntervalToScanDurationRatio * duration;
+        if (is_dataset_scan_due) next_dataset_scan_time = start_time + kIntervalToScanDurationRatio * duration;
         co_await sleep_for(std::clamp(kIntervalToScanDurationRatio * duration, kMinScanInterval, kMaxScanInterval));
     }
 }
 
-Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_view_scan_due) {
+Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_dataset_scan_due) {
     std::map<FamilyId, uint64_t> changed_block_counts;
     std::vector<KeyRange> ranges;
     for (auto& [volume, count] : volumes_) {
         const uint64_t fingerprint = jobs_.get_version_tree()->get_fingerprint(volume);
-        if (!count.is_outdated(fingerprint, is_view_scan_due) && !needs_full_scan_) continue;
+        if (!count.is_outdated(fingerprint, is_dataset_scan_due) && !needs_full_scan_) continue;
         count.needs_scan = false;
-        count.have_views_changed |= count.family.fingerprint != fingerprint;
+        count.have_datasets_changed |= count.family.fingerprint != fingerprint;
         changed_block_counts[volume] = std::exchange(count.changed_block_count, 0);
         ranges.push_back({make_block_key(volume, 0), make_end_key(volume)});
     }
@@ -201,7 +201,7 @@ Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_view_scan_due) {
     for (const auto& [volume, size] : counts->pruned_bytes) {
         if (runs->empty() || runs->back()->reference.address != base_run_address_) break;
         // Otherwise these are overwritten blocks, which the collection policy expects anyway.
-        if (volumes_[volume].have_views_changed || needs_full_scan_) volumes_[volume].released_bytes = size;
+        if (volumes_[volume].have_datasets_changed || needs_full_scan_) volumes_[volume].released_bytes = size;
     }
     needs_full_scan_ = false;
     std::erase_if(volumes_, [](const auto& entry) { return entry.second.is_empty(); });

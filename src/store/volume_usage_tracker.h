@@ -6,7 +6,7 @@ namespace vdarray {
 
 // Keeps the flushed size of each volume of a shard current. Flush cannot tell new blocks from overwritten ones, so the
 // counts come from the last collection pass, or from a scan of the volume's part of the map if it has changed since.
-// A family is counted as a whole, and again whenever its views change.
+// A family is counted as a whole, and again whenever its datasets change.
 class VolumeUsageTracker {
 public:
     VolumeUsageTracker(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
@@ -23,14 +23,14 @@ public:
 
 private:
     struct VolumeCount {
-        bool is_outdated(uint64_t fingerprint, bool is_view_scan_due) const;
+        bool is_outdated(uint64_t fingerprint, bool is_dataset_scan_due) const;
         bool is_empty() const { return usage.block_count + changed_block_count + released_bytes == 0 && !needs_scan; }
 
         VolumeUsage usage;  // Of all versions.
         FamilyUsage family;
-        uint64_t changed_block_count = 0;  // Flushed or discarded since `usage` was counted.
-        bool needs_scan = false;           // Although `usage` may be current.
-        bool have_views_changed = false;   // Since the base run was written.
+        uint64_t changed_block_count = 0;    // Flushed or discarded since `usage` was counted.
+        bool needs_scan = false;             // Although `usage` may be current.
+        bool have_datasets_changed = false;  // Since the base run was written.
         uint64_t released_bytes = 0;
     };
 
@@ -38,7 +38,7 @@ private:
     void adopt_base_run();
     Task<> track_runs();
     Task<> scan_periodically();
-    Task<> scan_outdated_volumes(bool is_view_scan_due);
+    Task<> scan_outdated_volumes(bool is_dataset_scan_due);
 
     JobRunner& jobs_;
     Manifest& manifest_;

@@ -112,8 +112,8 @@ def test_duplicates_are_refused(cluster, make_node):
     epochs = get_epochs(cluster)
     nodes = [make_node(name).use_other_ports() for name in [*CONTROLLERS, "drive-03", "drive-10"]]
     nodes[2].use_blank_devices()
-    clone_path = cluster.directory / nodes[3].use_blank_devices().settings["log_path"]
-    shutil.copy(cluster.get_node("drive-10")["log_path"], clone_path)
+    fork_path = cluster.directory / nodes[3].use_blank_devices().settings["log_path"]
+    shutil.copy(cluster.get_node("drive-10")["log_path"], fork_path)
     with run_checked_load(cluster):
         for node in nodes:
             node.start()

@@ -30,7 +30,7 @@ def list_event_times(cluster, name, pattern):
     return [datetime.fromisoformat(line).timestamp() for line in lines]
 
 
-def count_views(cluster):
+def count_datasets(cluster):
     return sum(len(list_event_times(cluster, name, "leading view")) for name in CONTROLLERS)
 
 
@@ -43,10 +43,10 @@ def expect_takeover_and_failback(cluster, name, fault):
             wait_until(lambda: list_event_times(cluster, name, "yielding"), f"{name} yields")
             wait_until_sole_owner(cluster, peer)
             takeover_seconds = max(list_event_times(cluster, peer, "acquired with epoch")) - start_time
-            view_count = count_views(cluster)
+            dataset_count = count_datasets(cluster)
             load.wait_for_service()
             load.wait_for_seconds(OBSERVATION_SECONDS)
-            assert count_views(cluster) == view_count
+            assert count_datasets(cluster) == dataset_count
             cluster.wait_for_status(lambda status: f"{name} has yielded" in str(status["problems"]), "status says why")
         wait_until_balanced(cluster)
     print(f"takeover after {takeover_seconds:.1f} s; longest request {load.get_max_latency_seconds():.1f} s")
@@ -110,11 +110,11 @@ def test_peer_takes_over_from_a_controller_that_is_starved_of_cpu(make_cluster, 
 
 
 def test_neither_yields_if_both_are_starved_of_cpu(cluster):
-    view_count = count_views(cluster)
+    dataset_count = count_datasets(cluster)
     with run_checked_load(cluster) as load:
         with limit_cpu_to_a_tenth(cluster, CONTROLLERS[0]), limit_cpu_to_a_tenth(cluster, CONTROLLERS[1]):
             load.wait_for_seconds(OBSERVATION_SECONDS)
-    assert count_views(cluster) == view_count
+    assert count_datasets(cluster) == dataset_count
 
 
 @pytest.fixture
@@ -133,11 +133,11 @@ def two_busy_cpus():
 
 def test_overload_of_one_controller_on_a_busy_machine_causes_no_takeover(two_busy_cpus, make_cluster):
     cluster = make_cluster().start()
-    view_count = count_views(cluster)
+    dataset_count = count_datasets(cluster)
     for size in ("4KiB", "256KiB"):
         cluster.run_cli("bench", f"--active-owner={CONTROLLERS[0]}", f"--size={size}", "--queue-depth=64",
                         "--duration=8s", "--working-set=16MiB", "--cpus=none")
-    assert count_views(cluster) == view_count
+    assert count_datasets(cluster) == dataset_count
 
 
 @contextlib.contextmanager

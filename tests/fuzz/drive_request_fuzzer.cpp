@@ -58,8 +58,8 @@ std::vector<FuzzInput> make_seed_inputs() {
              encode_request(QueryShard{0})},
             {store_root, encode_request(WriteStrip{key}, strip, kBulkPortFlag),
              encode_request(ReadStrip{key, {{0, 8}}}), encode_request(ReportStrip{key}),
-             encode_request(live_set, {}, kBulkPortFlag), encode_request(ReadBucketToken{kTestArrayId}),
-             encode_request(SetBucketVerdict{true}), encode_request(SetExpectedToken{kTestArrayId, 0, 1}),
+             encode_request(live_set, {}, kBulkPortFlag), encode_request(ReadBucketBeacon{kTestArrayId}),
+             encode_request(SetBucketVerdict{true}), encode_request(SetExpectedBeacon{kTestArrayId, 0, 1}),
              encode_request(VerifyStrips{1}), encode_request(DeleteStrips{{key}}, {}, kBulkPortFlag)}};
 }
 

@@ -116,7 +116,7 @@ def read_log(name):
     return (ARRAY_DIRECTORY / "logs" / f"{name}.log").read_text()
 
 
-def count_views():
+def count_datasets():
     return sum(read_log(name).count("leading view") for name in ["controller-0", "controller-1"])
 
 

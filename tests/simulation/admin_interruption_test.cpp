@@ -1,9 +1,9 @@
 // Interrupts each administrative operation under load, at points from its start to its completion.
 #include <gtest/gtest.h>
 
-#include "controller/snapshot_edits.h"
-#include "controller/volume_deletion.h"
-#include "controller/volume_edits.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 #include "simulation/script.h"
 #include "simulation/storage_checks.h"
 
@@ -135,14 +135,14 @@ TEST(AdminInterruptionTest, NewLeaderContinuesTheRecoveryPeriodOfADeletedVolume)
             return Status();
         };
         const auto read_catalog = [&] { return script.context.try_run_task(admin.read_catalog(), 10s).value(); };
-        const size_t view_count = read_catalog()->list_views().size();
+        const size_t dataset_count = read_catalog()->list_datasets().size();
         ASSERT_TRUE(script.context.try_run_task(admin.update_catalog(delete_almost_a_day_ago), 10s));
         script.wait_for(70s);
         script.crash_controller(0);
         script.wait_for(50s);
         EXPECT_EQ(read_catalog()->recoverable_volumes.size(), 1);
         script.wait_for(20s);
-        EXPECT_EQ(read_catalog()->list_views().size(), view_count);
+        EXPECT_EQ(read_catalog()->list_datasets().size(), dataset_count);
         EXPECT_FALSE(read_catalog()->can_reclaim_space());
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);

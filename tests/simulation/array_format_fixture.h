@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "admin/catalog_edits.h"
 #include "admin/holds.h"
 #include "bench/nbd_client.h"
+#include "catalog/catalog_edits.h"
 #include "controller/control_plane/array_format.h"
 #include "restore/array_restore.h"
 #include "simulation/simulated_array.h"

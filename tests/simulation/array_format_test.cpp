@@ -1,5 +1,5 @@
 // `array create` and `array restore` with interruptions and a faulty bucket.
-#include "controller/volume_deletion.h"
+#include "catalog/volume_deletion.h"
 #include "format/root_copy.h"
 #include "log/root_copies.h"
 #include "simulation/array_format_fixture.h"

@@ -108,7 +108,7 @@ TEST(BucketDamageTest, RestoreIsRefusedUntilObjectsLostDuringTheirFlushAreRepair
     });
 }
 
-// The tokens show this loss, so the drives must not wait for a live set. See StripIndex::add_uncommitted_suspects.
+// The beacons show this loss, so the drives must not wait for a live set. See StripIndex::add_uncommitted_suspects.
 TEST(BucketDamageTest, RolledBackObjectsOfARunningFlushAreRepairedBeforeItsCommit) {
     for (const bool empties_bucket : {false, true}) {
         SCOPED_TRACE(fmt::format("empties_bucket={}", empties_bucket));
@@ -155,12 +155,12 @@ TEST(BucketDamageTest, UploadsThatWentToAnotherBucketAreRepeated) {
 }
 
 // Returns when controller 0 has sent the first read of a round.
-void wait_for_token_round(Script& script) {
+void wait_for_beacon_round(Script& script) {
     SimulatedBucket& bucket = script.context.simulation.get_bucket();
     Duration last_time = script.context.get_time();
     bool has_started = false;
     auto previous_observer = std::exchange(bucket.on_request, [&](std::string_view /*method*/, const std::string& key) {
-        if (key != get_token_key(script.scenario.array_id, 0)) return;
+        if (key != get_beacon_key(script.scenario.array_id, 0)) return;
         const Duration now = script.context.get_time();
         has_started |= now - std::exchange(last_time, now) > 1s;
     });
@@ -168,7 +168,7 @@ void wait_for_token_round(Script& script) {
     bucket.on_request = std::move(previous_observer);
 }
 
-void expect_unchanged_backup(bool precedes_token_upload) {
+void expect_unchanged_backup(bool precedes_beacon_upload) {
     for (const std::vector<std::string>& hosts : std::vector<std::vector<std::string>>{
              {"drive-00", "drive-01", "drive-02"}, {"controller-0"}, {"controller-0", "drive-00"}}) {
         SCOPED_TRACE(fmt::format("hosts={}", fmt::join(hosts, ",")));
@@ -187,7 +187,7 @@ void expect_unchanged_backup(bool precedes_token_upload) {
             };
             const std::vector<std::string> expected_keys = list_data_keys();
             script.wait_for(3s);
-            if (precedes_token_upload) wait_for_token_round(script);
+            if (precedes_beacon_upload) wait_for_beacon_round(script);
             for (const std::string& host : hosts) bucket.other_buckets[host] = backup;
             for (int count = 0; count < 20; ++count) {
                 script.write(connection);
@@ -203,11 +203,11 @@ void expect_unchanged_backup(bool precedes_token_upload) {
 }
 
 TEST(BucketDamageTest, ReroutedNodesChangeNoBackupAndFlushNothingIntoIt) {
-    expect_unchanged_backup(/*precedes_token_upload=*/false);
+    expect_unchanged_backup(/*precedes_beacon_upload=*/false);
 }
 
-TEST(BucketDamageTest, TokenThatWentToABackupIsNotAnnounced) {
-    expect_unchanged_backup(/*precedes_token_upload=*/true);
+TEST(BucketDamageTest, BeaconThatWentToABackupIsNotAnnounced) {
+    expect_unchanged_backup(/*precedes_beacon_upload=*/true);
 }
 
 // Expected failure: see journal/transient-absence-gave-eio.md.
@@ -221,7 +221,7 @@ TEST(BucketDamageTest, ExpectedFailureReadWaitsForADriveThatABlankDuplicateHasRe
             return key && key->drive < 3;
         });
         for (const size_t drive : {1, 2}) script.scenario.array.drives[drive].directory.files.clear();
-        script.injector.heal_after(start_extra_drive(script.scenario, 0, /*is_clone=*/false, nullptr).fault, 8s);
+        script.injector.heal_after(start_extra_drive(script.scenario, 0, /*is_fork=*/false, nullptr).fault, 8s);
         script.injector.heal_after(crash, 8s);
         script.wait_for(3s);
         script.read(script.connect(0));
@@ -249,7 +249,7 @@ size_t count_misrouted_strips(const std::vector<std::string>& hosts, Duration co
 }
 
 // Expected failures: each count should be 0. See journal/route-change-to-another-bucket.md.
-TEST(BucketDamageTest, ExpectedFailureReroutedDrivesUploadNothingToAReplicaWithTheCurrentToken) {
+TEST(BucketDamageTest, ExpectedFailureReroutedDrivesUploadNothingToAReplicaWithTheCurrentBeacon) {
     EXPECT_EQ(count_misrouted_strips({"drive-00", "drive-01"}, /*copy_age=*/5s), 0U);
     EXPECT_GT(count_misrouted_strips({"drive-00", "drive-01"}, /*copy_age=*/0s), 0U);
 }

@@ -158,7 +158,7 @@ void reroute_running_nodes(Script& script, const std::vector<std::string>& hosts
     script.write(script.connect(0), 1);
     script.wait_for(duration);
     bucket.other_buckets.clear();
-    // Only the periodic listing finds the uploads of a change that no token showed.
+    // Only the periodic listing finds the uploads of a change that no beacon showed.
     const bool is_every_node = hosts.size() == kDriveGroupSize + kControllerCount;
     if (duration < 5s || is_every_node) script.wait_for(6s);
     expect_whole_bucket_once_healthy(script);

@@ -53,8 +53,8 @@ TEST(BucketWaitTest, RestartedControllerFlushesAlthoughOneUploadHangs) {
     }
 }
 
-// A verified controller does not repeat a token upload, and no upload counts while the token is absent.
-TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileATokenUploadHangs) {
+// A verified controller does not repeat a beacon upload, and no upload counts while the beacon is absent.
+TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileABeaconUploadHangs) {
     const auto steps = [](Script& script) {
         SimulatedBucket& bucket = script.context.simulation.get_bucket();
         script.crash_controller(1);
@@ -67,7 +67,7 @@ TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileATokenUploadHangs) {
     expect_no_violation({.steps = steps, .flush_age = 100ms});
 }
 
-TEST(BucketWaitTest, FlushResumesAfterARollbackWhileATokenUploadHangs) {
+TEST(BucketWaitTest, FlushResumesAfterARollbackWhileABeaconUploadHangs) {
     const auto steps = [](Script& script) {
         SimulatedBucket& bucket = script.context.simulation.get_bucket();
         script.crash_controller(1);
@@ -82,7 +82,7 @@ TEST(BucketWaitTest, FlushResumesAfterARollbackWhileATokenUploadHangs) {
     expect_no_violation({.steps = steps, .flush_age = 100ms});
 }
 
-TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileTheNewMarkerOrTokenHangs) {
+TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileTheNewMarkerOrBeaconHangs) {
     for (const char* key_substring : {"/marker", "/tokens/0"}) {
         SCOPED_TRACE(key_substring);
         const auto steps = [&](Script& script) {

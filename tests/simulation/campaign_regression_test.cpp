@@ -42,50 +42,51 @@ protected:
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CampaignRegressionTest, testing::Range<uint64_t>(1, 4));
 
-Buffer& get_token(Scenario& scenario, ControllerIndex controller) {
-    return scenario.context.simulation.get_bucket().objects.at(get_token_key(scenario.array_id, controller));
+Buffer& get_beacon(Scenario& scenario, ControllerIndex controller) {
+    return scenario.context.simulation.get_bucket().objects.at(get_beacon_key(scenario.array_id, controller));
 }
 
-bool wait_for_token_renewals(Script& script, ControllerIndex controller, int renewal_count, Duration timeout) {
-    Buffer token = get_token(script.scenario, controller);
+bool wait_for_beacon_renewals(Script& script, ControllerIndex controller, int renewal_count, Duration timeout) {
+    Buffer beacon = get_beacon(script.scenario, controller);
     const auto count_renewals = [&] {
-        const Buffer previous_token = std::exchange(token, get_token(script.scenario, controller));
-        if (!std::ranges::equal(previous_token, token)) --renewal_count;
+        const Buffer previous_beacon = std::exchange(beacon, get_beacon(script.scenario, controller));
+        if (!std::ranges::equal(previous_beacon, beacon)) --renewal_count;
         return renewal_count <= 0;
     };
     return script.context.wait_until(count_renewals, timeout);
 }
 
-// One late PUT restores an old token, and another one then raises its serial number by 2.
-TEST_P(CampaignRegressionTest, LateTokenUploadDoesNotMakeAStoppedSourceLookRunning) {
+// One late PUT restores an old beacon, and another one then raises its serial number by 2.
+TEST_P(CampaignRegressionTest, LateBeaconUploadDoesNotMakeAStoppedSourceLookRunning) {
     const auto steps = [](Script& script) {
         script.write(script.connect(0));
         script.wait_for(5s);
-        const Buffer previous_token = get_token(script.scenario, 1);
-        ASSERT_TRUE(wait_for_token_renewals(script, 1, 2, 5s));
-        const Buffer late_token = std::exchange(get_token(script.scenario, 1), previous_token);
+        const Buffer previous_beacon = get_beacon(script.scenario, 1);
+        ASSERT_TRUE(wait_for_beacon_renewals(script, 1, 2, 5s));
+        const Buffer late_beacon = std::exchange(get_beacon(script.scenario, 1), previous_beacon);
         script.context.simulation.get_scheduler().schedule(
-            2s, [&token = get_token(script.scenario, 1), late_token] { token = late_token; });
+            2s, [&beacon = get_beacon(script.scenario, 1), late_beacon] { beacon = late_beacon; });
         expect_restore(script.scenario, /*is_flushed=*/true);
     };
     EXPECT_EQ(find_violation({.steps = steps, .flush_age = 100ms}), std::nullopt);
 }
 
 // Two late PUTs in ascending order look like two renewals.
-TEST_P(CampaignRegressionTest, TwoLateTokenUploadsDoNotMakeAStoppedSourceLookRunning) {
+TEST_P(CampaignRegressionTest, TwoLateBeaconUploadsDoNotMakeAStoppedSourceLookRunning) {
     const auto steps = [](Script& script) {
         script.write(script.connect(0));
         script.wait_for(5s);
-        const Buffer previous_token = get_token(script.scenario, 1);
-        std::map<Duration, Buffer> late_tokens_by_delay;
+        const Buffer previous_beacon = get_beacon(script.scenario, 1);
+        std::map<Duration, Buffer> late_beacons_by_delay;
         for (const Duration delay : {2s, 4s}) {
-            ASSERT_TRUE(wait_for_token_renewals(script, 1, 1, 5s));
-            late_tokens_by_delay[delay] = get_token(script.scenario, 1);
+            ASSERT_TRUE(wait_for_beacon_renewals(script, 1, 1, 5s));
+            late_beacons_by_delay[delay] = get_beacon(script.scenario, 1);
         }
-        Buffer& token = get_token(script.scenario, 1);
-        token = previous_token;
-        for (const auto& [delay, late_token] : late_tokens_by_delay)
-            script.context.simulation.get_scheduler().schedule(delay, [&token, value = late_token] { token = value; });
+        Buffer& beacon = get_beacon(script.scenario, 1);
+        beacon = previous_beacon;
+        for (const auto& [delay, late_beacon] : late_beacons_by_delay)
+            script.context.simulation.get_scheduler().schedule(delay,
+                                                               [&beacon, value = late_beacon] { beacon = value; });
         expect_restore(script.scenario, /*is_flushed=*/true);
     };
     EXPECT_EQ(find_violation({.steps = steps, .flush_age = 100ms}), std::nullopt);
@@ -99,19 +100,19 @@ TEST_P(CampaignRegressionTest, BucketVerificationResumesAfterErrorsDespiteAHungD
         script.wait_for(5s);
         faults.error_probability = 0;
         for (ControllerIndex controller = 0; controller < kControllerCount; ++controller)
-            EXPECT_TRUE(wait_for_token_renewals(script, controller, 1, 5s)) << "controller " << int{controller};
+            EXPECT_TRUE(wait_for_beacon_renewals(script, controller, 1, 5s)) << "controller " << int{controller};
     };
     EXPECT_EQ(find_violation({steps}), std::nullopt);
 }
 
-// A controller is verified just before it writes its second token.
+// A controller is verified just before it writes its second beacon.
 TEST_P(CampaignRegressionTest, DriveWithoutBucketDoesNotDelayTheVerificationOfAController) {
     const auto steps = [](Script& script) {
         script.injector.deny_drive_access(4, {.operation = ObjectOperation::kGet, .is_silent = true});
         const Script::FaultId crash = script.injector.crash_controller(1, CrashMode::kKill);
         script.wait_for(1s);
         script.injector.heal(crash);
-        EXPECT_TRUE(wait_for_token_renewals(script, 1, 2, 1s));
+        EXPECT_TRUE(wait_for_beacon_renewals(script, 1, 2, 1s));
     };
     EXPECT_EQ(find_violation({steps}), std::nullopt);
 }

@@ -75,10 +75,10 @@ ExtraNode start_extra_controller(Scenario& scenario, ControllerIndex index, cons
                       add_node(scenario, scenario.array.extra_controllers, &Config::controllers, index, edit));
 }
 
-ExtraNode start_extra_drive(Scenario& scenario, size_t index, bool is_clone, const ConfigEdit& edit) {
+ExtraNode start_extra_drive(Scenario& scenario, size_t index, bool is_fork, const ConfigEdit& edit) {
     SimulatedDrive& drive = add_node(scenario, scenario.array.extra_drives, &Config::drives, index, edit);
     drive.device.disk_id = scenario.array.drives[index].device.disk_id + index % 2;  // Some copies are undetectable.
-    if (is_clone) drive.device.contents = scenario.array.drives[index].device.contents;
+    if (is_fork) drive.device.contents = scenario.array.drives[index].device.contents;
     return start_node(scenario, drive);
 }
 

@@ -1,11 +1,11 @@
 // A catalog at its size limit can still shrink, and completes the operations that it has accepted.
 #include <gtest/gtest.h>
 
-#include "controller/catalog_size.h"
-#include "controller/snapshot_edits.h"
-#include "controller/snapshot_schedules.h"
-#include "controller/volume_deletion.h"
-#include "controller/volume_edits.h"
+#include "catalog/catalog_size.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/snapshot_schedules.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 #include "simulation/script.h"
 
 namespace vdarray {

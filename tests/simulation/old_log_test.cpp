@@ -476,10 +476,10 @@ TEST(OldLogTest, VerdictWaitsForAnotherDriveGroup) {
     expect_no_violation(steps, /*flush_age=*/1h);
 }
 
-TEST(OldLogTest, CloneIsRefusedHoweverSoonItStarts) {
+TEST(OldLogTest, ForkIsRefusedHoweverSoonItStarts) {
     for (const bool restarts_original : {false, true}) {
         const auto steps = [&](Script& script) {
-            start_a_clone_after(script, [&] {
+            start_a_fork_after(script, [&] {
                 if (!restarts_original) return;
                 script.cut_power();
                 script.injector.heal_all();
@@ -490,10 +490,10 @@ TEST(OldLogTest, CloneIsRefusedHoweverSoonItStarts) {
     }
 }
 
-// To its clone, a paused array looks stopped.
-TEST(OldLogTest, CloneOfAPausedArrayIsRefused) {
+// To its fork, a paused array looks stopped.
+TEST(OldLogTest, ForkOfAPausedArrayIsRefused) {
     const auto steps = [](Script& script) {
-        start_a_clone_after(script, [&] {
+        start_a_fork_after(script, [&] {
             for (ControllerIndex index = 0; index < kControllerCount; ++index) {
                 script.injector.heal_after(script.injector.pause_controller(index, ClockMode::kRunning), 45s);
             }
@@ -502,31 +502,31 @@ TEST(OldLogTest, CloneOfAPausedArrayIsRefused) {
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 
-TEST(OldLogTest, ResumedArrayAndItsCloneDeleteNoStripOfEachOther) {
+TEST(OldLogTest, ResumedArrayAndItsForkDeleteNoStripOfEachOther) {
     const auto steps = [](Script& script) {
-        resume_a_paused_array_beside_its_clone(script, /*has_clone_takeover=*/false);
+        resume_a_paused_array_beside_its_fork(script, /*has_fork_takeover=*/false);
     };
     const RunOptions options = make_run_options({.steps = steps, .flush_age = 100ms});
     for (uint64_t seed = 1; seed <= 3; ++seed)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
 
-TEST(OldLogTest, CloneDeletesNoStripOfTheResumedArrayAfterATakeover) {
+TEST(OldLogTest, ForkDeletesNoStripOfTheResumedArrayAfterATakeover) {
     const auto steps = [](Script& script) {
-        resume_a_paused_array_beside_its_clone(script, /*has_clone_takeover=*/true);
+        resume_a_paused_array_beside_its_fork(script, /*has_fork_takeover=*/true);
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 
-TEST(OldLogTest, CloneOfARunningArrayIsRefusedByItsTokens) {
+TEST(OldLogTest, ForkOfARunningArrayIsRefusedByItsBeacons) {
     const auto steps = [](Script& script) {
-        start_a_clone_after(script, [&] { script.wait_for(6s); }, /*renames_endpoint=*/true, DiskIds::kSame);
+        start_a_fork_after(script, [&] { script.wait_for(6s); }, /*renames_endpoint=*/true, DiskIds::kSame);
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 
-TEST(OldLogTest, CloneThatStartsBeforeTheNextTokensIsRefused) {
-    const auto steps = [](Script& script) { start_a_clone_after(script, [] {}, /*renames_endpoint=*/true); };
+TEST(OldLogTest, ForkThatStartsBeforeTheNextBeaconsIsRefused) {
+    const auto steps = [](Script& script) { start_a_fork_after(script, [] {}, /*renames_endpoint=*/true); };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "bench/history.h"
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "simulation/stall_monitor.h"
 
 namespace vdarray {

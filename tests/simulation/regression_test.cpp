@@ -161,13 +161,13 @@ TEST(RegressionTest, TakeoverFinishesOnSlowLogDevices) {
     }});
 }
 
-// The drive answers heartbeats, but no QueryShard after the catalog's fence. A controller that writes no token is never
-// verified, and so cannot flush.
+// The drive answers heartbeats, but no QueryShard after the catalog's fence. A controller that writes no beacon is
+// never verified, and so cannot flush.
 TEST(RegressionTest, RestartedControllerVerifiesItsBucketDespiteAHungLogDevice) {
     expect_no_violation({[](Script& script) {
-        const auto read_token = [&] {
+        const auto read_beacon = [&] {
             const Buffer& object =
-                script.context.simulation.get_bucket().objects.at(get_token_key(script.scenario.array_id, 0));
+                script.context.simulation.get_bucket().objects.at(get_beacon_key(script.scenario.array_id, 0));
             return std::vector(object.data(), object.data() + object.size());
         };
         script.write(script.connect(0));
@@ -175,11 +175,11 @@ TEST(RegressionTest, RestartedControllerVerifiesItsBucketDespiteAHungLogDevice) 
         script.scenario.array.drives[3].device.latency = {.minimum = 20s, .maximum = 20s};
         const Script::FaultId crash = script.injector.crash_controller(0, CrashMode::kKill);
         script.wait_for(2s);
-        const auto old_token = read_token();
+        const auto old_beacon = read_beacon();
         script.partition_controllers();  // The restarted controller must read the catalog from the drives.
         script.injector.heal(crash);
         script.wait_for(1500ms);
-        EXPECT_NE(read_token(), old_token);
+        EXPECT_NE(read_beacon(), old_beacon);
         script.set_log_latency(50us);
         script.wait_for(20s);
     }});
@@ -236,9 +236,9 @@ TEST(RegressionTest, DrivesThatAwaitAnExpansionDoNotDecideTheElection) {
     expect_no_violation({.steps = steps, .shard_count = 2, .drive_group_count = 2, .added_drive_group_count = 1});
 }
 
-TEST(RegressionTest, CloneOfAStoppedArrayIsRefusedSoonAfterTheOriginalRestarts) {
+TEST(RegressionTest, ForkOfAStoppedArrayIsRefusedSoonAfterTheOriginalRestarts) {
     const auto steps = [](Script& script) {
-        start_a_clone_after(script, [&] {
+        start_a_fork_after(script, [&] {
             script.cut_power();
             script.injector.heal_all();
             script.wait_for(7s);

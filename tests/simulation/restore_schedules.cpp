@@ -53,16 +53,16 @@ bool is_source_needed(Scenario& scenario) {
 
 }  // namespace
 
-void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone, DiskIds disk_ids) {
-    for (size_t index = 0; index < clone.drives.size(); ++index) {
-        clone.drives[index].device.contents = original.drives[index].device.contents;
-        clone.drives[index].device.disk_id = original.drives[index].device.disk_id + (disk_ids == DiskIds::kNew);
+void copy_log_devices(const SimulatedArray& original, SimulatedArray& fork, DiskIds disk_ids) {
+    for (size_t index = 0; index < fork.drives.size(); ++index) {
+        fork.drives[index].device.contents = original.drives[index].device.contents;
+        fork.drives[index].device.disk_id = original.drives[index].device.disk_id + (disk_ids == DiskIds::kNew);
     }
 }
 
-void start_clone(Script& script, SimulatedArray& clone) {
-    for (SimulatedDrive& drive : clone.drives) drive.start();
-    for (SimulatedController& controller : clone.controllers) {
+void start_fork(Script& script, SimulatedArray& fork) {
+    for (SimulatedDrive& drive : fork.drives) drive.start();
+    for (SimulatedController& controller : fork.controllers) {
         visit_nodes(script.context.config, [&](const NodeConfig& node) {
             script.context.network.partition_hosts(controller.get_host(), node.host);
         });
@@ -109,16 +109,16 @@ void overwrite_the_source_of_a_drill_without_a_hold(Script& script) {
     check_restored_range(context, workload, image.value(), Instant::min());
 }
 
-void run_and_discard_a_clone_of_the_drives(Script& script) {
+void run_and_discard_a_fork_of_the_drives(Script& script) {
     Scenario& scenario = script.scenario;
     write_and_collect(script);
     const Config config = make_drill_config(script.context.config);
-    scenario.live_data_monitor.stop_checks();  // The clone deletes live objects.
-    SimulatedArray clone(script.context, config);
-    copy_log_devices(scenario.array, clone);
-    start_clone(script, clone);
+    scenario.live_data_monitor.stop_checks();  // The fork deletes live objects.
+    SimulatedArray fork(script.context, config);
+    copy_log_devices(scenario.array, fork);
+    start_fork(script, fork);
     script.wait_for(kCollectionTime);
-    clone.crash_all(CrashMode::kKill);
+    fork.crash_all(CrashMode::kKill);
     write_and_collect(script);
     if (!is_healthy(scenario)) {
         std::erase_if(script.context.simulation.get_bucket().objects, [&](const auto& object) {
@@ -129,33 +129,33 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
     expect_restore(scenario, /*is_flushed=*/true);
 }
 
-void start_a_clone_after(Script& script, const std::function<void()>& steps, bool renames_endpoint, DiskIds disk_ids) {
+void start_a_fork_after(Script& script, const std::function<void()>& steps, bool renames_endpoint, DiskIds disk_ids) {
     Config config = make_drill_config(script.context.config);
     if (renames_endpoint) config.object_store.endpoint += "-alias";
-    SimulatedArray clone(script.context, config);
+    SimulatedArray fork(script.context, config);
     write_and_collect(script);
-    copy_log_devices(script.scenario.array, clone, disk_ids);
+    copy_log_devices(script.scenario.array, fork, disk_ids);
     steps();
-    start_clone(script, clone);
-    script.wait_for(70s);  // The original lists its root copies every 30 s, and is degraded if one is the clone's.
+    start_fork(script, fork);
+    script.wait_for(70s);  // The original lists its root copies every 30 s, and is degraded if one is the fork's.
     script.scenario.expect_recovery();
-    clone.crash_all(CrashMode::kKill);
+    fork.crash_all(CrashMode::kKill);
     write_and_collect(script);
     expect_restore(script.scenario, /*is_flushed=*/true);
 }
 
-void resume_a_paused_array_beside_its_clone(Script& script, bool has_clone_takeover) {
+void resume_a_paused_array_beside_its_fork(Script& script, bool has_fork_takeover) {
     Scenario& scenario = script.scenario;
     std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
     const Config config = make_drill_config(script.context.config);
-    SimulatedArray clone(script.context, config);
+    SimulatedArray fork(script.context, config);
     write_and_collect(script);
-    copy_log_devices(scenario.array, clone);
+    copy_log_devices(scenario.array, fork);
     for (ControllerIndex index = 0; index < kControllerCount; ++index) {
         script.injector.heal_after(script.injector.pause_controller(index, ClockMode::kFrozen), 45s);
     }
-    scenario.live_data_monitor.stop_checks();  // The clone collects garbage while the original looks stopped.
-    start_clone(script, clone);
+    scenario.live_data_monitor.stop_checks();  // The fork collects garbage while the original looks stopped.
+    start_fork(script, fork);
     script.wait_for(80s);  // The original lists its root copies every 30 s.
 
     std::set<std::string> strip_keys;
@@ -168,37 +168,37 @@ void resume_a_paused_array_beside_its_clone(Script& script, bool has_clone_takeo
         return !std::ranges::all_of(strip_keys, [&](const std::string& key) { return objects.contains(key); });
     };
     script.submit_write(script.connect(0));
-    if (has_clone_takeover) {
+    if (has_fork_takeover) {
         if (script.context.wait_until(is_strip_deleted, 3s))
             script.context.abort_run("live copies", "a strip was deleted");
-        clone.controllers[0].crash(CrashMode::kKill);
+        fork.controllers[0].crash(CrashMode::kKill);
     }
     if (script.context.wait_until(is_strip_deleted, 70s))
-        script.context.abort_run("live copies", "a strip was deleted while the clone ran");
-    if (is_healthy(scenario)) script.context.abort_run("truthful status", "the clone is not reported");
-    clone.crash_all(CrashMode::kKill);
+        script.context.abort_run("live copies", "a strip was deleted while the fork ran");
+    if (is_healthy(scenario)) script.context.abort_run("truthful status", "the fork is not reported");
+    fork.crash_all(CrashMode::kKill);
     if (!script.context.wait_until(is_strip_deleted, 70s))
-        script.context.abort_run("clean storage", "no strip was deleted after the clone had stopped");
+        script.context.abort_run("clean storage", "no strip was deleted after the fork had stopped");
     std::erase_if(objects, [&](const auto& object) {
         return parse_root_copy_key(object.first) || parse_restore_point_key(object.first);
     });
     scenario.expect_recovery();
 }
 
-void start_a_clone_of_an_idle_array(Script& script) {
+void start_a_fork_of_an_idle_array(Script& script) {
     write_and_collect(script);
     const Config config = make_drill_config(script.context.config);
-    SimulatedArray clone(script.context, config);
-    copy_log_devices(script.scenario.array, clone);
+    SimulatedArray fork(script.context, config);
+    copy_log_devices(script.scenario.array, fork);
     script.wait_for(31s);
     const std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
     const std::string root_key = objects.lower_bound(get_roots_prefix(script.scenario.array_id))->first;
-    start_clone(script, clone);
+    start_fork(script, fork);
     script.wait_for(kCollectionTime);
-    if (!objects.contains(root_key)) script.context.abort_run("live copies", "the clone deleted " + root_key);
+    if (!objects.contains(root_key)) script.context.abort_run("live copies", "the fork deleted " + root_key);
     write_and_collect(script);
     script.scenario.expect_recovery();
-    clone.crash_all(CrashMode::kKill);
+    fork.crash_all(CrashMode::kKill);
     expect_restore(script.scenario, /*is_flushed=*/true);
 }
 

@@ -387,9 +387,9 @@ std::vector<RuleSchedule> list_rule_schedules() {
             {.steps = [](Script& script) { restart_every_drive_on_old_disks(script, {.reads_at_once = true}); },
              .flush_age = 100ms}),
         make_directed(RULE(ReportForeignRootCopy), "restore",
-                      {.steps = run_and_discard_a_clone_of_the_drives, .flush_age = 100ms}),
+                      {.steps = run_and_discard_a_fork_of_the_drives, .flush_age = 100ms}),
         make_directed(RULE(AdvanceIdleCatalog), "live copies",
-                      {.steps = start_a_clone_of_an_idle_array, .flush_age = 100ms}),
+                      {.steps = start_a_fork_of_an_idle_array, .flush_age = 100ms}),
         make_directed(RULE(VerifyRootCopyAfterLoss), "truthful status",
                       {.steps =
                            [](Script& script) {
@@ -400,7 +400,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
             RULE(RepeatMisroutedUploads), "truthful status",
             {.steps = [](Script& script) { reroute_running_nodes(script, {"drive-00"}, /*is_copy=*/true, 20s); },
              .flush_age = 100ms}),
-        make_directed(RULE(VerifyWithFreshToken), "wrong bucket",
+        make_directed(RULE(VerifyWithFreshBeacon), "wrong bucket",
                       {.steps = restart_a_drive_at_a_recent_copy, .flush_age = 100ms}),
         make_directed(RULE(AdoptEmptyBucketOnlyAtKnownLocation), "wrong bucket",
                       {.steps = restart_every_node_at_another_endpoint, .flush_age = 100ms}),
@@ -476,7 +476,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(WaitForSilentDrives), "I/O error",
                       {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),
         make_random(RULE(RelocationBelowNewerWrites), linearizability),
-        make_directed(RULE(HoldWritesAtBarrier), "consistent snapshots", make_delayed_barrier_schedule(3ms)),
+        make_directed(RULE(PauseWritesAtBarrier), "consistent snapshots", make_delayed_barrier_schedule(3ms)),
         make_directed(RULE(AbandonExpiredBarrier), "consistent snapshots", make_delayed_barrier_schedule(15ms)),
         {RULE(FindNewerVersionInBase), "immutable snapshots", make_random_snapshot_options(), kRandomSeedCount},
     };

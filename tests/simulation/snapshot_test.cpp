@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/nbd_client.h"
-#include "controller/snapshot_edits.h"
+#include "catalog/snapshot_edits.h"
 #include "simulation/snapshot_recovery.h"
 #include "simulation/snapshot_schedules.h"
 #include "simulation/snapshot_workload.h"

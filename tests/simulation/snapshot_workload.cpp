@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "bench/nbd_client.h"
-#include "controller/snapshot_edits.h"
-#include "controller/volume_deletion.h"
-#include "controller/volume_edits.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 
 namespace vdarray {
 namespace {

@@ -107,7 +107,7 @@ TEST(TopologyTest, OneOfTwoControllersThatStartTogetherJoins) {
 }
 
 // A starting controller uses the drive groups of its file until it has read the catalog.
-TEST(TopologyTest, SurveyOfBucketTokensOutlivesAnAppendedDriveGroup) {
+TEST(TopologyTest, SurveyOfBucketBeaconsOutlivesAnAppendedDriveGroup) {
     DirectedSchedule schedule = make_appended_drives_schedule();
     schedule.steps = [](Script& script) {
         // Only drives with an array id are surveyed.

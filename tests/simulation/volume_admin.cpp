@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "admin/catalog_edits.h"
 #include "admin/holds.h"
-#include "controller/volume_deletion.h"
+#include "catalog/catalog_edits.h"
+#include "catalog/volume_deletion.h"
 
 namespace vdarray {
 

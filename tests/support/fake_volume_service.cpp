@@ -145,7 +145,7 @@ IoResult FakeArray::execute_request(const IoRequest& request) {
 bool FakeArray::is_writer_admitted(const IoRequest& request) {
     if (!is_requiring_proofs || request.writer.host == 0) return true;
     uint64_t& association = associations_[{request.volume, request.writer.host}];
-    if (request.writer.proof_token == kProofToken) association = request.writer.association;
+    if (request.writer.proof_id == kProofToken) association = request.writer.association;
     return association == request.writer.association;
 }
 

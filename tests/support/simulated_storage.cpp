@@ -241,7 +241,7 @@ public:
             return Status();
         };
         const uint64_t bandwidth = parse_object_key(key) ? bucket_.strip_upload_bandwidth : 0;
-        const Duration delay = key.find("/tokens/") != std::string::npos ? bucket_.token_upload_delay : 0s;
+        const Duration delay = key.find("/tokens/") != std::string::npos ? bucket_.beacon_upload_delay : 0s;
         return run_request<Status>("PUT", key, store_object,
                                    delay + bucket_.transfers_.reserve_bandwidth(data.size(), bandwidth));
     }

@@ -131,7 +131,7 @@ public:
         other_buckets;  // By the host that reaches it in place of `objects`.
     LatencyModel latency{.minimum = 1ms, .maximum = 10ms, .spike_maximum = 1s};
     uint64_t strip_upload_bandwidth = 0;  // Bytes per second, shared by all hosts. 0: unlimited.
-    Duration token_upload_delay{};        // Added to the latency of each PUT of a bucket token.
+    Duration beacon_upload_delay{};       // Added to the latency of each PUT of a bucket beacon.
     Duration timeout = 2s;
     Duration max_effect_delay = 5s;
     size_t page_size = 3;

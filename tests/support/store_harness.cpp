@@ -240,8 +240,8 @@ void StoreHarness::apply_record(Operation operation, BranchId branch, uint64_t o
     get_store().apply(record);
 }
 
-Result<Buffer> StoreHarness::read_view(VolumeView view, uint64_t offset, uint32_t length) {
-    return simulation_.run_task(get_executor(), get_store().read(view, offset, length));
+Result<Buffer> StoreHarness::read_dataset(VolumeDataset dataset, uint64_t offset, uint32_t length) {
+    return simulation_.run_task(get_executor(), get_store().read(dataset, offset, length));
 }
 
 void StoreHarness::flush_records() {

@@ -113,9 +113,9 @@ public:
     void write(auto volume_or_branch, uint64_t offset, const Buffer& payload) {
         apply_record(Operation::kWrite, volume_or_branch, offset, payload.size(), payload);
     }
-    Result<Buffer> read_view(VolumeView view, uint64_t offset, uint32_t length);
+    Result<Buffer> read_dataset(VolumeDataset dataset, uint64_t offset, uint32_t length);
     Result<Buffer> read(VolumeId volume, uint64_t offset, uint32_t length) {
-        return read_view({BranchId{volume}}, offset, length);
+        return read_dataset({BranchId{volume}}, offset, length);
     }
     // For the current owner and later ones.
     void set_version_tree(std::shared_ptr<const VersionTree> tree) {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "controller/event_log_edits.h"
-#include "controller/volume_edits.h"
+#include "catalog/event_log_edits.h"
+#include "catalog/volume_edits.h"
 
 namespace vdarray {
 namespace {

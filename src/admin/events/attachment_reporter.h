@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "controller/host_path.h"
 
 namespace vdarray {

@@ -1,6 +1,6 @@
 #include "admin/events/event_archive.h"
 
-#include "controller/event_log_edits.h"
+#include "catalog/event_log_edits.h"
 #include "format/mirrored_object.h"
 #include "io/retry.h"
 #include "segment/restore_source.h"

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "controller/event_log_edits.h"
+#include "catalog/event_log_edits.h"
 
 namespace vdarray {
 namespace {

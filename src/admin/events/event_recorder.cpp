@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "admin/events/event_text.h"
-#include "controller/catalog_size.h"
-#include "controller/event_log_edits.h"
+#include "catalog/catalog_size.h"
+#include "catalog/event_log_edits.h"
 
 namespace vdarray {
 namespace {

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "admin/audit_log.h"
-#include "controller/event_log.h"
+#include "catalog/event_log.h"
 
 namespace vdarray {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "controller/event_log_edits.h"
+#include "catalog/event_log_edits.h"
 
 namespace vdarray {
 namespace {

@@ -4,7 +4,7 @@
 // limit together. Requests with and without a valid token have separate limits, so the latter cannot hide the former.
 #pragma once
 
-#include "controller/event_log.h"
+#include "catalog/event_log.h"
 
 namespace vdarray {
 

@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include "admin/health_checks/assessment.h"
-#include "controller/catalog_size.h"
+#include "catalog/catalog_size.h"
+#include "catalog/space_limits.h"
 #include "controller/pool_status.h"
-#include "controller/space_limits.h"
 
 namespace vdarray {
 namespace {

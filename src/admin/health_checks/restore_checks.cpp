@@ -3,7 +3,7 @@
 #include <set>
 
 #include "admin/health_checks/assessment.h"
-#include "controller/lost_map.h"
+#include "catalog/lost_map.h"
 
 namespace vdarray {
 namespace {
@@ -50,9 +50,9 @@ void check_lost_maps(HealthAssessment& assessment, const Catalog& catalog) {
 }
 
 // Only a shard whose owner has listed a foreign copy is sure to have one, and to get its own uploaded again.
-void check_clones(HealthAssessment& assessment, const Catalog& catalog) {
+void check_forks(HealthAssessment& assessment, const Catalog& catalog) {
     const auto is_superseded = [](const ShardStatus& shard) { return shard.redundancy.is_root_copy_superseded; };
-    const auto is_clone_running = [](const ShardStatus& shard) { return shard.redundancy.is_clone_running; };
+    const auto is_fork_running = [](const ShardStatus& shard) { return shard.redundancy.is_fork_running; };
     const ArrayStatus& status = assessment.status;
     std::vector<std::string> prefixes;
     for (const ShardStatus& shard : status.shards) {
@@ -65,14 +65,14 @@ void check_clones(HealthAssessment& assessment, const Catalog& catalog) {
     if (!prefixes.empty()) {
         assessment.add_problem(
             Health::kDegraded,
-            "a clone of the drives has written to the bucket, and a restore can return its data" +
+            "a fork of the drives has written to the bucket, and a restore can return its data" +
                 describe_affected_volumes(status, is_superseded),
-            fmt::format("Stop the clone. Then delete every object under {}; this array uploads its own again.",
+            fmt::format("Stop the fork. Then delete every object under {}; this array uploads its own again.",
                         fmt::join(prefixes, ", ")));
-    } else if (std::ranges::any_of(status.shards, is_clone_running)) {
+    } else if (std::ranges::any_of(status.shards, is_fork_running)) {
         assessment.add_problem(Health::kDegraded,
-                               "a clone of the drives is replacing the bucket tokens, so no space is reclaimed",
-                               "Stop the clone. This problem ends about 30 s later.");
+                               "a fork of the drives is replacing the bucket beacons, so no space is reclaimed",
+                               "Stop the fork. This problem ends about 30 s later.");
     }
 }
 
@@ -141,7 +141,7 @@ void check_restore(HealthAssessment& assessment) {
     const Catalog& catalog = *assessment.status.catalog;
     check_source(assessment, catalog.restore);
     check_lost_maps(assessment, catalog);
-    check_clones(assessment, catalog);
+    check_forks(assessment, catalog);
     check_holds(assessment, catalog);
     check_kept_volumes(assessment, catalog);
     check_unlisted_holds(assessment, catalog);

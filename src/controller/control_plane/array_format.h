@@ -1,7 +1,7 @@
 // Puts an array on blank drives. Formatting is resumable, and needs every drive to respond.
 #pragma once
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "log/drive_group.h"
 
 namespace vdarray {

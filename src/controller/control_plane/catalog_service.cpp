@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "catalog/catalog_size.h"
 #include "common/mutation.h"
-#include "controller/catalog_size.h"
 #include "encryption/data_keys.h"
 
 namespace vdarray {
@@ -269,7 +269,7 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
     co_return EmptyReply{};
 }
 
-// Outdates every copy of the log devices even if the array is idle, so that log/stale_log_check.h refuses a clone.
+// Outdates every copy of the log devices even if the array is idle, so that log/stale_log_check.h refuses a fork.
 Task<> CatalogService::advance_version_periodically() {
     while (true) {
         co_await sleep_for(kVersionAdvanceInterval);

@@ -37,11 +37,11 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_, catalog_.get_snapshot()),
       speed_({runtime.executor, context, workers_, drives_, collector_}),
-      clone_detector_(runtime.replace_object_store(unprotected_store), drives_),
+      fork_detector_(runtime.replace_object_store(unprotected_store), drives_),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
-                       catalog_, clone_detector_),
+                       catalog_, fork_detector_),
       restarts_({runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_,
-                 catalog_, clone_detector_}),
+                 catalog_, fork_detector_}),
       traffic_({runtime, context, peer_, collector_, catalog_.get_snapshot(), view_}),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
@@ -81,7 +81,7 @@ Task<> Coordinator::run_roles() {
             co_await run_election_round(election_start_time);
             if (!leadership_) continue;
         }
-        co_await hold_role();
+        co_await keep_role();
         election_start_time = runtime_.executor.get_time();
     }
 }
@@ -277,7 +277,7 @@ Task<> Coordinator::follow_leader(Epoch view) {
 }
 
 // The shards and clients of this controller continue after its role, until the election decides.
-Task<> Coordinator::hold_role() {
+Task<> Coordinator::keep_role() {
     while (pending_change_ == RoleChange::kNone) co_await changed_.wait();
     if (session_state_ == SessionState::kFollowerAdmitted)
         rejoin_backoff_.record_session_end(runtime_.executor.get_time());

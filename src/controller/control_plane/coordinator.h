@@ -91,7 +91,7 @@ private:
     void apply_survey(const DriveSurvey& survey);
     Task<> admit_follower();
     Task<> follow_leader(Epoch view);
-    Task<> hold_role();
+    Task<> keep_role();
     void end_role();
     void enter_view(Epoch view);
     void enter_standby();
@@ -136,7 +136,7 @@ private:
     StatusCollector collector_;
     SpeedMonitor speed_;
     FillRateMeter fill_rates_{runtime_.executor};
-    CloneDetector clone_detector_;
+    ForkDetector fork_detector_;
     BucketVerifier bucket_verifier_;
     RestartVerifier restarts_;
 

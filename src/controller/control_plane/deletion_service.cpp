@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "controller/catalog_size.h"
-#include "controller/event_log_edits.h"
+#include "catalog/catalog_size.h"
+#include "catalog/event_log_edits.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 #include "controller/pool_status.h"
-#include "controller/volume_deletion.h"
-#include "controller/volume_edits.h"
 
 namespace vdarray {
 namespace {
@@ -57,7 +57,7 @@ public:
 
     Task<> run_snapshot_removals() {
         while (true) {
-            const std::set<VolumeView> members = list_deleted_snapshot_members(*catalog_.get_snapshot());
+            const std::set<VolumeDataset> members = list_deleted_snapshot_members(*catalog_.get_snapshot());
             if (members.empty()) {
                 co_await catalog_.get_changed().wait();
                 continue;

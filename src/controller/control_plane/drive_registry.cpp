@@ -29,46 +29,47 @@ Task<Status> retry_until_deadline(Instant deadline, Duration interval, std::func
 }
 
 // `runtime` is protected by a BucketGuard, so the listing fails unless this controller reaches the array's bucket.
-Task<Status> read_expected_token(Runtime runtime, ReadBucketToken request, BucketToken& token) {
-    const std::string key = get_token_key(request.array_id, request.controller);
+Task<Status> read_expected_beacon(Runtime runtime, ReadBucketBeacon request, BucketBeacon& beacon) {
+    const std::string key = get_beacon_key(request.array_id, request.controller);
     CO_RETURN_IF_ERROR((co_await runtime.object_store.list_objects(key, "")).status());
     const Result<Buffer> object = co_await runtime.object_store.get_object(key, std::nullopt);
     CO_RETURN_IF_ERROR(object.status());
-    const Result<BucketToken> decoded = decode_bucket_token(*object);
-    if (decoded.ok()) token = *decoded;
+    const Result<BucketBeacon> decoded = decode_bucket_beacon(*object);
+    if (decoded.ok()) beacon = *decoded;
     co_return decoded.status();
 }
 
-Task<Status> read_drive_token(Runtime runtime, ChannelOptions options, ReadBucketToken request, BucketToken& token) {
+Task<Status> read_drive_beacon(Runtime runtime, ChannelOptions options, ReadBucketBeacon request,
+                               BucketBeacon& beacon) {
     const auto client = co_await connect_channel(runtime, options);
     CO_RETURN_IF_ERROR(client.status());
     const auto response = co_await (*client)->get_channel()->call(request);
-    if (response.ok()) token = response->body.token.value_or(BucketToken());
+    if (response.ok()) beacon = response->body.beacon.value_or(BucketBeacon());
     co_return response.status();
 }
 
-// Each new drive must read this controller's current token, or a later one. See BucketVerifier.
+// Each new drive must read this controller's current beacon, or a later one. See BucketVerifier.
 Task<Status> check_new_drive_buckets(Runtime runtime, const Config& config, size_t first_index) {
     if (first_index == config.drives.size()) co_return Status();
     const NodeIdentity identity = runtime.directory->get_identity();
-    const ReadBucketToken request{identity.array_id, static_cast<ControllerIndex>(identity.index)};
+    const ReadBucketBeacon request{identity.array_id, static_cast<ControllerIndex>(identity.index)};
     const auto retry_read = std::bind_front(retry_until_deadline, runtime.executor.get_time() + kBucketCheckTimeout,
                                             config.array.heartbeat_interval);
     const auto make_refusal = [](std::string_view name, std::string_view cause) {
         return make_error(StatusCode::kFailedPrecondition,
                           "no drive was added, because {} does not reach the array's bucket: {}", name, cause);
     };
-    BucketToken expected;
-    const Status status = co_await retry_read([&] { return read_expected_token(runtime, request, expected); });
+    BucketBeacon expected;
+    const Status status = co_await retry_read([&] { return read_expected_beacon(runtime, request, expected); });
     if (!status.ok()) co_return make_refusal(identity.name, get_message(status));
 
-    std::vector<BucketToken> tokens(config.drives.size());
+    std::vector<BucketBeacon> beacons(config.drives.size());
     std::vector<Task<Status>> reads;
     for (size_t index = first_index; index < config.drives.size(); ++index) {
         reads.push_back(retry_read([&, index] {
             const ChannelOptions options =
                 make_drive_channel_options(runtime, config, index, TrafficClass::kLowLatency);
-            return read_drive_token(runtime, options, request, tokens[index]);
+            return read_drive_beacon(runtime, options, request, beacons[index]);
         }));
     }
     const std::vector<Status> results = co_await await_all(std::move(reads));
@@ -76,7 +77,7 @@ Task<Status> check_new_drive_buckets(Runtime runtime, const Config& config, size
         const std::string& name = config.drives[index].name;
         const Status& result = results[index - first_index];
         if (!result.ok()) co_return make_refusal(name, get_message(result));
-        if (tokens[index].serial_number >= expected.serial_number) continue;
+        if (beacons[index].serial_number >= expected.serial_number) continue;
         co_return make_refusal(
             name, "it reaches another one or a stale copy; correct its object_store.endpoint, and restart it");
     }
@@ -288,7 +289,7 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
             while (true) {
                 const auto client = co_await connect_channel(runtime, options);
                 const Status& status = client.status();
-                // A root from a clone of this array could outrank that of a log that moves there.
+                // A root from a fork of this array could outrank that of a log that moves there.
                 if (status.ok() && (*client)->get_channel()->get_peer().array_id != 0) {
                     co_return make_error(StatusCode::kFailedPrecondition,
                                          "no drive was added, because {} is not blank; wipe its log device",

@@ -56,8 +56,8 @@ void DriveWatcher::set_presence(ControllerPresence presence) {
 DriveHeartbeat DriveWatcher::make_heartbeat() const {
     DriveHeartbeat heartbeat{controller_, presence_};
     heartbeat.presence->has_recent_fault = has_recent_fault();
-    heartbeat.presence->may_write_tokens = may_write_tokens_;
-    heartbeat.presence->has_detected_clone = has_detected_clone_;
+    heartbeat.presence->may_write_beacons = may_write_beacons_;
+    heartbeat.presence->has_detected_fork = has_detected_fork_;
     heartbeat.must_erase_free_space = is_erasure_required_;
     heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
     heartbeat.presence->node = config_.controllers[controller_];

@@ -36,8 +36,8 @@ public:
     void set_partial_fitness(Fitness fitness) { presence_.partial_fitness = fitness; }
     void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
     void set_reachable_slots(std::vector<SlotMask> slots) { presence_.reachable_slots = std::move(slots); }
-    void set_clone_detected(bool is_detected) { has_detected_clone_ = is_detected; }
-    void announce_token_writes() { may_write_tokens_ = true; }
+    void set_fork_detected(bool is_detected) { has_detected_fork_ = is_detected; }
+    void announce_beacon_writes() { may_write_beacons_ = true; }
     // See ControllerPresence.
     bool has_recent_fault() const;
     const ControllerPresence& get_presence() const { return presence_; }
@@ -67,8 +67,8 @@ private:
     const Config& config_;
     ControllerIndex controller_;
     ControllerPresence presence_;
-    bool may_write_tokens_ = false;
-    bool has_detected_clone_ = false;
+    bool may_write_beacons_ = false;
+    bool has_detected_fork_ = false;
     bool is_erasure_required_ = false;  // See DriveHeartbeat::must_erase_free_space.
     std::vector<std::unique_ptr<DriveGroup>> drive_groups_;
     Instant contact_time_ = runtime_.executor.get_time();  // With any drive of the catalog's drive group.

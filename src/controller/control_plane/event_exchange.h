@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "controller/event_log.h"
+#include "catalog/event_log.h"
 #include "controller/peer_link.h"
 
 namespace vdarray {

@@ -14,9 +14,9 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kForcedBucketTimeout = 3s;
 // Longer than the interval at which a controller stores its progress on the drives.
 constexpr Duration kPeerEvidenceDelay = 1500ms;
-constexpr Duration kCloneListingInterval = 5s;
-// CloneDetector needs less, unless its requests fail.
-constexpr Duration kTokenWatchTimeout = 7s;
+constexpr Duration kForkListingInterval = 5s;
+// ForkDetector needs less, unless its requests fail.
+constexpr Duration kBeaconWatchTimeout = 7s;
 constexpr size_t kMaxLostLogCount = kDriveGroupSize - kFenceQuorum;
 
 std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_group) {
@@ -154,7 +154,7 @@ Task<> RestartVerifier::list_copies(Check& check) {
     const std::string prefix = get_roots_prefix(check.query.array_id, kNoHold);
     Backoff backoff(options_.runtime.random, 20ms, kMaxRetryDelay);
     while (!check.is_listing_verified) {
-        const bool was_only_array = options_.clone_detector.is_only_array();
+        const bool was_only_array = options_.fork_detector.is_only_array();
         const bool was_verified = options_.bucket_guard.check_access().ok();
         const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies_with_hedging(options_.runtime, prefix);
         check.listing_error = keys.status();
@@ -169,7 +169,7 @@ Task<> RestartVerifier::list_copies(Check& check) {
         input_changed_.notify_all();
         // The next root copy of another array refuses this one.
         for (Duration elapsed{}; !options_.bucket_guard.check_access().ok(); elapsed += kGuardPollInterval) {
-            if (!was_only_array && (options_.clone_detector.is_only_array() || elapsed >= kCloneListingInterval)) break;
+            if (!was_only_array && (options_.fork_detector.is_only_array() || elapsed >= kForkListingInterval)) break;
             co_await sleep_for(kGuardPollInterval);
         }
     }
@@ -208,10 +208,10 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
     const bool is_acceptable = findings.missing_data.empty() || check.is_loss_accepted;
     const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
     const bool can_force = elapsed >= kForcedBucketTimeout && !findings.has_peer_refused;
-    const ArrayActivity other_activity = options_.clone_detector.get_other_activity();
+    const ArrayActivity other_activity = options_.fork_detector.get_other_activity();
     if (other_activity == ArrayActivity::kRunning && !check.verdict.is_forced) {
         return {absl::UnavailableError(
-            "another set of nodes with this array's id is writing to the bucket; stop the clone")};
+            "another set of nodes with this array's id is writing to the bucket; stop the fork")};
     }
     if (is_acceptable && !findings.have_other_groups_answered && !is_forced(check)) {
         return {make_error(StatusCode::kUnavailable,
@@ -229,7 +229,7 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
     }
     const bool skips_bucket = is_forced(check) || options_.runtime.executor.get_time() < bucket_skip_deadline_;
     if (can_force && is_acceptable && skips_bucket) return {.is_forced = true, .may_lack_changes = true};
-    if (!check.is_listing_exclusive && !check.newest_copies.empty() && elapsed < kTokenWatchTimeout)
+    if (!check.is_listing_exclusive && !check.newest_copies.empty() && elapsed < kBeaconWatchTimeout)
         return make_pending_verdict(drive_group);
     const Status error = check.listing_error.ok() ? options_.bucket_guard.check_access() : check.listing_error;
     std::string message = fmt::format(

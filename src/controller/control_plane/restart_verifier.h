@@ -5,7 +5,7 @@
 // the same one. No timeout gives a verdict; only the operator can waive evidence.
 #pragma once
 
-#include "controller/control_plane/clone_detector.h"
+#include "controller/control_plane/fork_detector.h"
 #include "controller/control_plane/log_progress_tracker.h"
 #include "segment/bucket_guard.h"
 
@@ -22,7 +22,7 @@ public:
         PeerLink& peer;
         const WorkerPool& workers;
         CatalogService& catalog;
-        const CloneDetector& clone_detector;
+        const ForkDetector& fork_detector;
     };
 
     explicit RestartVerifier(const Options& options);

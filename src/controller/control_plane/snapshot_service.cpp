@@ -4,19 +4,19 @@
 
 #include <bitset>
 
-#include "controller/catalog_size.h"
-#include "controller/event_log_edits.h"
-#include "controller/snapshot_edits.h"
-#include "controller/snapshot_schedules.h"
+#include "catalog/catalog_size.h"
+#include "catalog/event_log_edits.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/snapshot_schedules.h"
 
 namespace vdarray {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kHoldTimeout = 10ms;
-// After this many failures the hold timeout doubles with each one, so that an overloaded array gets its snapshot too.
-constexpr int kShortHoldAttemptCount = 4;
-constexpr int kMaxHoldDoublingCount = 4;
+constexpr Duration kPauseTimeout = 10ms;
+// After this many failures the pause timeout doubles with each one, so that an overloaded array gets its snapshot too.
+constexpr int kShortPauseAttemptCount = 4;
+constexpr int kMaxPauseDoublingCount = 4;
 constexpr uint64_t kScheduleCheckIntervalMs = 1000;
 
 // The shard of a purged member needs no marker, as that member never becomes visible.
@@ -134,9 +134,9 @@ private:
         first_unused_generation_ = snapshot.generation + 1;
         const uint64_t time_ms = executor_.get_unix_time_ms();
         const int doubling_count =
-            std::clamp(progress.failure_count + 1 - kShortHoldAttemptCount, 0, kMaxHoldDoublingCount);
+            std::clamp(progress.failure_count + 1 - kShortPauseAttemptCount, 0, kMaxPauseDoublingCount);
         progress.last_error = co_await workers_.run_snapshot_barrier(
-            {std::move(shards), snapshot.generation, kHoldTimeout * (1 << doubling_count)});
+            {std::move(shards), snapshot.generation, kPauseTimeout * (1 << doubling_count)});
         if (progress.last_error.ok()) co_return BarrierResult{BarrierOutcome::kActivate, time_ms};
         has_round_failed_ = true;
         ++progress.failure_count;
@@ -185,10 +185,10 @@ std::set<VolumeId> collect_attachment_ids(const StatusCollector& collector) {
     return ids;
 }
 
-std::string describe_expiry(const Catalog& catalog, const std::set<VolumeView>& members) {
+std::string describe_expiry(const Catalog& catalog, const std::set<VolumeDataset>& members) {
     constexpr size_t kMaxDescriptionSize = 4 * kKiB;
     std::set<Generation> generations;
-    for (const VolumeView& member : members) generations.insert(member.generation);
+    for (const VolumeDataset& member : members) generations.insert(member.generation);
     std::string description = "schedules have deleted these snapshots:";
     for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
         if (!snapshot.is_active() || !generations.contains(snapshot.generation)) continue;
@@ -201,7 +201,7 @@ std::string describe_expiry(const Catalog& catalog, const std::set<VolumeView>& 
 // While the event log waits for the bucket, so does the expiry, which could free no space then.
 void expire_snapshots(Catalog& catalog, const StatusCollector& collector, ControllerIndex controller,
                       uint64_t time_ms) {
-    const std::set<VolumeView> members = find_expired_snapshots(catalog, collect_attachment_ids(collector), time_ms);
+    const std::set<VolumeDataset> members = find_expired_snapshots(catalog, collect_attachment_ids(collector), time_ms);
     if (members.empty()) return;
     const auto [branch, generation] = *members.begin();
     const ArrayEvent event{.id = uint64_t{generation} << 32 | to_number(branch),  // Each member expires once.

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "catalog/space_limits.h"
 #include "controller/pool_status.h"
-#include "controller/space_limits.h"
 
 namespace vdarray {
 

@@ -19,8 +19,8 @@ public:
         }
         const HostKey& host = request.host;
         const bool is_checked = host.name_hash == 0 || request.catalog_version >= catalog.version;
-        if (!request.view.is_head()) {
-            if (!is_checked && !has_snapshot(catalog, request.view)) return false;
+        if (!request.dataset.is_head()) {
+            if (!is_checked && !has_snapshot(catalog, request.dataset)) return false;
         } else if (!existing_volumes_.contains(request.volume)) {
             if (catalog.find_volume(request.volume) == nullptr) return request.volume >= catalog.next_volume_id;
             existing_volumes_.insert(request.volume);
@@ -32,7 +32,7 @@ public:
     }
 
 private:
-    bool has_snapshot(const Catalog& catalog, VolumeView snapshot) {
+    bool has_snapshot(const Catalog& catalog, VolumeDataset snapshot) {
         const std::pair key(snapshot.branch, snapshot.generation);
         return existing_snapshots_.contains(key) ||
                (catalog.find_snapshot(snapshot) && existing_snapshots_.insert(key).second);

@@ -9,25 +9,25 @@
 namespace vdarray {
 
 // The client reads of one shard that failed with kDataLoss. Each is repeated until it succeeds, which follows a repair,
-// an overwrite or the removal of the view.
+// an overwrite or the removal of the dataset.
 class FailedReads {
 public:
     explicit FailedReads(Executor& executor) : retries_(executor) {}
 
     // `store` must outlive this object.
-    void add_read(Store& store, VolumeView view, uint64_t offset, uint32_t length) {
-        std::map<uint64_t, uint32_t>& ranges = entries_[view].ranges;
+    void add_read(Store& store, VolumeDataset dataset, uint64_t offset, uint32_t length) {
+        std::map<uint64_t, uint32_t>& ranges = entries_[dataset].ranges;
         const bool is_first = ranges.empty();
-        if (ranges.size() < kMaxRangesPerView) ranges.emplace(offset, length);
-        if (is_first) retries_.spawn(retry_reads(store, view));
+        if (ranges.size() < kMaxRangesPerDataset) ranges.emplace(offset, length);
+        if (is_first) retries_.spawn(retry_reads(store, dataset));
     }
 
-    ShardRedundancy add_views(ShardRedundancy redundancy, const VersionTree& tree) const {
-        for (const auto& [view, entry] : entries_) {
-            if (const OwnedView* owned = tree.find_view(view); view.is_head()) {
-                redundancy.unreadable_volumes.push_back(owned != nullptr ? owned->volume : to_number(view.branch));
+    ShardRedundancy add_datasets(ShardRedundancy redundancy, const VersionTree& tree) const {
+        for (const auto& [dataset, entry] : entries_) {
+            if (const OwnedDataset* owned = tree.find_dataset(dataset); dataset.is_head()) {
+                redundancy.unreadable_volumes.push_back(owned != nullptr ? owned->volume : to_number(dataset.branch));
             } else if (redundancy.unreadable_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount) {
-                redundancy.unreadable_snapshots.push_back(view);
+                redundancy.unreadable_snapshots.push_back(dataset);
             }
         }
         return redundancy;
@@ -44,24 +44,24 @@ private:
         Instant attempt_time = Instant::min();  // The start of the last retry that failed.
     };
 
-    static constexpr size_t kMaxRangesPerView = 64;
+    static constexpr size_t kMaxRangesPerDataset = 64;
     static constexpr Duration kRetryInterval = 2s;
 
-    Task<> retry_reads(Store& store, VolumeView view) {
-        for (Entry& entry = entries_[view]; !entry.ranges.empty();) {
+    Task<> retry_reads(Store& store, VolumeDataset dataset) {
+        for (Entry& entry = entries_[dataset]; !entry.ranges.empty();) {
             const auto [offset, length] = *entry.ranges.begin();
             const Instant start_time = retries_.get_executor().get_time();
-            if (absl::IsDataLoss((co_await store.read(view, offset, length)).status())) {
+            if (absl::IsDataLoss((co_await store.read(dataset, offset, length)).status())) {
                 entry.attempt_time = start_time;
                 co_await sleep_for(kRetryInterval);
             } else {
                 entry.ranges.erase(offset);
             }
         }
-        entries_.erase(view);
+        entries_.erase(dataset);
     }
 
-    std::map<VolumeView, Entry> entries_;
+    std::map<VolumeDataset, Entry> entries_;
     TaskScope retries_;
 };
 

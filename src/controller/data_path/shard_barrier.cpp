@@ -7,7 +7,7 @@ namespace vdarray {
 void ShardBarrier::order_marker(Generation generation, Duration timeout) {
     generation_ = generation;
     operation_ = Operation::kMarker;
-    hold_.start(timeout, on_release_);
+    pause_.start(timeout, on_release_);
     append_marker();
 }
 
@@ -19,13 +19,13 @@ void ShardBarrier::append_marker() {
 
 bool ShardBarrier::try_prepare_append() {
     if (is_marker_waiting_) append_marker();
-    return !is_marker_waiting_ && !(hold_.is_pending() && is_rule_enabled(Rule::kHoldWritesAtBarrier));
+    return !is_marker_waiting_ && !(pause_.is_pending() && is_rule_enabled(Rule::kPauseWritesAtBarrier));
 }
 
 Task<bool> ShardBarrier::release_writes(Generation generation) {
     if (generation != generation_) co_return false;
-    if (!hold_.is_pending() && is_rule_enabled(Rule::kAbandonExpiredBarrier)) co_return false;
-    hold_.cancel();
+    if (!pause_.is_pending() && is_rule_enabled(Rule::kAbandonExpiredBarrier)) co_return false;
+    pause_.cancel();
     on_release_();
     // A successor, which holds nothing, can have taken over after the marker was committed.
     co_await queue_.confirm_epoch();

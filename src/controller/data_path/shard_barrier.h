@@ -11,7 +11,7 @@ class ShardBarrier {
 public:
     // `on_release` is called when try_prepare_append() may succeed again, except after a commit.
     ShardBarrier(Executor& executor, RecordQueue& queue, std::function<void()> on_release)
-        : queue_(queue), on_release_(std::move(on_release)), hold_(executor) {}
+        : queue_(queue), on_release_(std::move(on_release)), pause_(executor) {}
 
     // Makes the marker of `generation` precede the next write. It has no effect in a shard that has reached it.
     void repeat_marker(Generation generation) {
@@ -20,7 +20,7 @@ public:
         is_marker_waiting_ = true;
     }
     bool can_order_marker(Generation generation) const { return generation > generation_; }
-    // Requires can_order_marker. Replaces a waiting marker. Holds writes until release_writes, or for `timeout`.
+    // Requires can_order_marker. Replaces a waiting marker. Pauses writes until release_writes, or for `timeout`.
     void order_marker(Generation generation, Duration timeout);
     // Returns true, once the marker is committed, if no owner admitted a write between it and this call.
     Task<bool> release_writes(Generation generation);
@@ -43,7 +43,7 @@ private:
     Operation operation_ = Operation::kMarker;
     Generation committed_generation_ = 0;
     bool is_marker_waiting_ = false;  // For room in the queue, or for the first write.
-    Timer hold_;
+    Timer pause_;
     Condition marker_committed_;
 };
 

@@ -11,19 +11,19 @@ namespace {
 std::set<FamilyId> list_families(const Catalog& catalog, ShardId shard) {
     std::set<FamilyId> families;
     const auto add_volume = [&](const Volume& volume) {
-        if (volume.shard == shard) families.insert(catalog.version_tree->get_family(volume.get_view().branch));
+        if (volume.shard == shard) families.insert(catalog.version_tree->get_family(volume.get_dataset().branch));
     };
     for (const auto& [id, volume] : catalog.volumes) add_volume(volume);
     for (const RecoverableVolume& deleted : catalog.recoverable_volumes) add_volume(deleted.volume);
     return families;
 }
 
-std::vector<VolumeView> list_datasets(const VersionTree& tree, const std::set<FamilyId>& families) {
-    std::vector<VolumeView> datasets;
+std::vector<VolumeDataset> list_datasets(const VersionTree& tree, const std::set<FamilyId>& families) {
+    std::vector<VolumeDataset> datasets;
     for (const FamilyId family : families) {
-        const ViewRange range = tree.get_family_views(family);
-        for (const OwnedView& owned : tree.get_views().subspan(range.begin, range.get_count()))
-            datasets.push_back(owned.view);
+        const DatasetRange range = tree.get_family_datasets(family);
+        for (const OwnedDataset& owned : tree.get_datasets().subspan(range.begin, range.get_count()))
+            datasets.push_back(owned.dataset);
     }
     return datasets;
 }
@@ -39,10 +39,10 @@ ShardDatasets::ShardDatasets(const Root& root, const Catalog& catalog)
     }
 }
 
-const std::vector<VolumeView>& ShardDatasets::list_damaged_snapshots(const Catalog& catalog) const {
+const std::vector<VolumeDataset>& ShardDatasets::list_damaged_snapshots(const Catalog& catalog) const {
     if (std::exchange(listed_tree_, catalog.version_tree).lock() != catalog.version_tree) {
         damaged_snapshots_ = list_datasets(*catalog.version_tree, list_families(catalog, shard_));
-        std::erase_if(damaged_snapshots_, [this](VolumeView view) { return !is_snapshot_damaged(view); });
+        std::erase_if(damaged_snapshots_, [this](VolumeDataset dataset) { return !is_snapshot_damaged(dataset); });
     }
     return damaged_snapshots_;
 }
@@ -51,17 +51,18 @@ void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& c
     const VersionTree& tree = *catalog.version_tree;
     const std::set<FamilyId> families = list_families(catalog, shard_);
     // An earlier owner can have had a later catalog.
-    std::vector<VolumeView> snapshots = retained_.list_snapshots();
-    std::erase_if(snapshots, [&](VolumeView view) { return tree.can_resolve_view(view); });
+    std::vector<VolumeDataset> snapshots = retained_.list_snapshots();
+    std::erase_if(snapshots, [&](VolumeDataset dataset) { return tree.can_resolve_dataset(dataset); });
     RetainedHeads heads;
-    for (const VolumeView view : list_datasets(tree, families)) {
-        if (!view.is_head() && !is_snapshot_damaged(view)) snapshots.push_back(view);
-        if (view.is_head() && view.branch >= kFirstDerivedBranchId) heads.derived_branches.push_back(view.branch);
+    for (const VolumeDataset dataset : list_datasets(tree, families)) {
+        if (!dataset.is_head() && !is_snapshot_damaged(dataset)) snapshots.push_back(dataset);
+        if (dataset.is_head() && dataset.branch >= kFirstDerivedBranchId)
+            heads.derived_branches.push_back(dataset.branch);
     }
     std::ranges::sort(heads.derived_branches);
     for (const FamilyId family : families) {
         const BranchId branch = get_first_branch(family);
-        if (tree.find_view({branch}) == nullptr) heads.omitted_first_branches.push_back(branch);
+        if (tree.find_dataset({branch}) == nullptr) heads.omitted_first_branches.push_back(branch);
     }
     if (const size_t size = encode(heads).size(); size <= max_size / 2) {
         checkpoint.retained_heads = std::move(heads);

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "format/root.h"
 
 namespace vdarray {
@@ -17,11 +17,11 @@ public:
     // Call for each Operation::kMarker of the recovered log, before the other methods.
     void record_recovered_marker(Generation generation) { unmarked_generations_.erase(generation); }
 
-    bool is_snapshot_damaged(VolumeView view) const {
-        return !view.is_head() &&
-               (unmarked_generations_.contains(view.generation) || retained_.is_snapshot_omitted(view));
+    bool is_snapshot_damaged(VolumeDataset dataset) const {
+        return !dataset.is_head() &&
+               (unmarked_generations_.contains(dataset.generation) || retained_.is_snapshot_omitted(dataset));
     }
-    const std::vector<VolumeView>& list_damaged_snapshots(const Catalog& catalog) const;
+    const std::vector<VolumeDataset>& list_damaged_snapshots(const Catalog& catalog) const;
     // Sets the retained datasets of `checkpoint`, in about `max_size` bytes at most.
     void describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size);
 
@@ -30,7 +30,7 @@ private:
     RetainedSnapshots retained_;
     std::set<Generation> unmarked_generations_;  // Includes those of snapshots without a member in this shard.
     mutable std::weak_ptr<const VersionTree> listed_tree_;
-    mutable std::vector<VolumeView> damaged_snapshots_;  // Of `listed_tree_`.
+    mutable std::vector<VolumeDataset> damaged_snapshots_;  // Of `listed_tree_`.
 };
 
 }  // namespace vdarray

@@ -1,7 +1,7 @@
 #include "controller/data_path/shard_holds.h"
 
+#include "catalog/lost_map.h"
 #include "common/mutation.h"
-#include "controller/lost_map.h"
 #include "io/object_listing.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
@@ -30,7 +30,7 @@ Task<Result<bool>> scan_for_lost_sectors(ChunkReader reader, Bytes encoded_state
     const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state));
     CO_RETURN_IF_ERROR(runs.status());
     if (!may_have_lost_sectors(*runs)) co_return false;
-    const Result<AffectedViews> datasets = co_await find_views_in_segments(reader, *runs, *tree, {});
+    const Result<AffectedDatasets> datasets = co_await find_datasets_in_segments(reader, *runs, *tree, {});
     CO_RETURN_IF_ERROR(datasets.status());
     co_return !datasets->is_empty();
 }

@@ -35,7 +35,7 @@ RecordHeader make_header(const Piece& piece, bool is_encrypted) {
             .is_encrypted = is_encrypted,
             .origin_session = piece.id.session,
             .origin_piece = piece.id.number,
-            .branch = request.get_view().branch,
+            .branch = request.get_dataset().branch,
             .origin_open_piece_span = piece.open_piece_span,
             .origin_controller = piece.id.controller,
             .operation = request.operation == IoOperation::kWrite       ? Operation::kWrite
@@ -83,8 +83,8 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       crossing_writes_(shard.holders.get_last_sequence()),
       load_(executor_, options.config.array.heartbeat_interval),
       is_replaying_headers_(!shard.holders.slots.empty()),
-      max_write_hold_(options.config.array.failure_timeout / 2),
-      write_hold_(executor_),
+      max_write_pause_(options.config.array.failure_timeout / 2),
+      write_pause_(executor_),
       admission_timer_(executor_),
       log_({options.runtime, options.batcher, options.takeover,
             compute_window_size(options.config, *catalog_, options.batcher.get_drives()), kRootBackupDelay},
@@ -161,7 +161,7 @@ void ShardOwner::apply_catalog() {
 
 bool ShardOwner::needs_later_catalog(const IoRequest& request) const {
     const VersionTree& tree = get_version_tree();
-    return !tree.can_resolve_view(request.view) || !tree.can_resolve_view(request.base_view);
+    return !tree.can_resolve_dataset(request.dataset) || !tree.can_resolve_dataset(request.base_dataset);
 }
 
 bool ShardOwner::must_defer_mutation(const Piece& piece) const {
@@ -256,14 +256,14 @@ void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
 }
 
 Task<> ShardOwner::empty_log() {
-    const Instant deadline = executor_.get_time() + max_write_hold_;
-    write_hold_.start(deadline, [] {});
-    while (log_.get_queue().has_uncommitted_records() && write_hold_.is_pending()) co_await sleep_for(200us);
+    const Instant deadline = executor_.get_time() + max_write_pause_;
+    write_pause_.start(deadline, [] {});
+    while (log_.get_queue().has_uncommitted_records() && write_pause_.is_pending()) co_await sleep_for(200us);
     co_await await_with_timeout(log_.flush(), deadline - executor_.get_time());
 }
 
 double ShardOwner::get_backpressure() const {
-    if (write_hold_.is_pending() || log_.has_unrepaired_tail()) return 1;
+    if (write_pause_.is_pending() || log_.has_unrepaired_tail()) return 1;
     // On a full array, the operations that free space must get through.
     return std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
 }
@@ -286,7 +286,7 @@ bool ShardOwner::try_to_admit(Piece& piece) {
             log_.get_queue().append(std::move(record));
             return true;
         }
-        result = {.status = IoStatus::kNeedsProof, .proof_token = token};
+        result = {.status = IoStatus::kNeedsProof, .proof_id = token};
     }
     add_early_result(piece.id, *std::move(result));
     return true;
@@ -300,7 +300,7 @@ std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) {
     if (piece.is_cancelled) return IoResult{.status = IoStatus::kCancelled};
     if (request.operation == IoOperation::kDropVolume) return std::nullopt;
     if (!access_.is_request_allowed(*catalog_, request)) return IoResult{.status = IoStatus::kNoVolume};
-    if (!request.view.is_head() || get_version_tree().is_view_removed(request.get_view()))
+    if (!request.dataset.is_head() || get_version_tree().is_dataset_removed(request.get_dataset()))
         return IoResult{.status = IoStatus::kNoVolume};
     if (request.operation == IoOperation::kWrite &&
         (store_->is_full() || std::ranges::binary_search(full_volumes_, request.volume)))
@@ -336,7 +336,7 @@ void ShardOwner::on_commit(Record record) {
 // The records that a branch inherits precede a committed marker, so every later takeover recovers them.
 bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
     return std::ranges::any_of(unrepaired_headers_, [&](const RecordHeader& header) {
-        return !header.is_marker() && header.branch == request.get_view().branch &&
+        return !header.is_marker() && header.branch == request.get_dataset().branch &&
                (header.operation == Operation::kDropVolume || request.operation != IoOperation::kRead ||
                 (header.offset < request.offset + request.length && request.offset < header.offset + header.length));
     });
@@ -344,7 +344,7 @@ bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
 
 Task<> ShardOwner::serve_read(Piece piece) {
     const IoRequest& request = piece.request;
-    const VolumeView view = request.get_view();
+    const VolumeDataset dataset = request.get_dataset();
     while (needs_later_catalog(request)) co_await catalog_changed_.wait();
     while (log_.has_unrepaired_tail() && is_replaying_headers_) co_await sleep_for(kAdmissionRetryInterval);
     if (depends_on_unrepaired_record(request)) {
@@ -357,19 +357,20 @@ Task<> ShardOwner::serve_read(Piece piece) {
     if (request.operation == IoOperation::kRead) {
         const Sequence start_sequence = crossing_writes_.get_last_sequence();
         const TrafficClass traffic_class = piece.is_backlogged ? TrafficClass::kBulk : TrafficClass::kLowLatency;
-        Result<Buffer> data = co_await store_->read(view, request.offset, request.length, traffic_class);
-        if (absl::IsDataLoss(data.status())) failed_reads_.add_read(*store_, view, request.offset, request.length);
+        Result<Buffer> data = co_await store_->read(dataset, request.offset, request.length, traffic_class);
+        if (absl::IsDataLoss(data.status())) failed_reads_.add_read(*store_, dataset, request.offset, request.length);
         result = data.ok() ? IoResult{.data = *std::move(data)} : make_read_failure(data.status());
         result.version = crossing_writes_.get_read_version(request, start_sequence);
     } else {
-        auto extents = co_await (request.operation == IoOperation::kGetChanges
-                                     ? store_->get_changes(view, request.base_view, request.offset, request.length)
-                                     : store_->get_allocation(view, request.offset, request.length));
+        auto extents =
+            co_await (request.operation == IoOperation::kGetChanges
+                          ? store_->get_changes(dataset, request.base_dataset, request.offset, request.length)
+                          : store_->get_allocation(dataset, request.offset, request.length));
         result = extents.ok() ? IoResult{.extents = *std::move(extents)} : make_read_failure(extents.status());
     }
     // The store has awaited the recovered markers.
     if (result.status == IoStatus::kOk && !is_replaying_headers_ &&
-        (datasets_.is_snapshot_damaged(view) || datasets_.is_snapshot_damaged(request.base_view)))
+        (datasets_.is_snapshot_damaged(dataset) || datasets_.is_snapshot_damaged(request.base_dataset)))
         result = {.status = IoStatus::kDataLoss};
     if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
         co_await confirmation;
@@ -389,7 +390,7 @@ bool ShardOwner::can_order_marker(Generation generation) const {
 
 Task<> ShardOwner::serve_control_request(Piece piece) {
     const IoRequest& request = piece.request;
-    const Generation generation = request.view.generation;
+    const Generation generation = request.dataset.generation;
     IoResult result;
     if (request.operation == IoOperation::kGetSnapshotUsage) {
         result.data = Buffer::copy_from(encode(store_->get_snapshot_usages()));
@@ -398,7 +399,7 @@ Task<> ShardOwner::serve_control_request(Piece piece) {
     } else if (!can_order_marker(generation) || !log_.describe_stall().empty()) {
         result.status = IoStatus::kCancelled;
     } else if (request.operation == IoOperation::kOrderMarker) {
-        barrier_.order_marker(generation, request.hold_timeout_ms * 1ms);
+        barrier_.order_marker(generation, request.pause_timeout_ms * 1ms);
     }
     add_early_result(piece.id, std::move(result));
 }
@@ -503,11 +504,11 @@ ShardStatus ShardOwner::get_status() const {
     StoreStatus store = store_->get_status();
     store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
     store.redundancy.is_root_copy_superseded = log_.is_root_copy_superseded();
-    store.redundancy.is_clone_running = log_.is_clone_running();
+    store.redundancy.is_fork_running = log_.is_fork_running();
     store.redundancy.root_revision = log_.get_root().revision;
     store.redundancy.copied_root_revision = log_.get_copied_revision();
     if (!is_replaying_headers_) {
-        const std::vector<VolumeView>& damaged = datasets_.list_damaged_snapshots(*catalog_);
+        const std::vector<VolumeDataset>& damaged = datasets_.list_damaged_snapshots(*catalog_);
         std::copy_n(damaged.begin(), std::min(damaged.size(), ShardRedundancy::kMaxReportedSnapshotCount),
                     std::back_inserter(store.redundancy.unreadable_snapshots));
     }
@@ -530,7 +531,7 @@ ShardStatus ShardOwner::get_status() const {
             .write_buffer_fill = store.write_buffer_fill,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,
-            .redundancy = failed_reads_.add_views(store.redundancy, get_version_tree()),
+            .redundancy = failed_reads_.add_datasets(store.redundancy, get_version_tree()),
             .has_inherited_records = log_.has_inherited_records(),
             .lagging_member_mask = log_.get_root().get_lagging_slots(),
             .slow_member_mask = log_.get_slow_members(),

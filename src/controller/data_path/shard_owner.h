@@ -134,8 +134,8 @@ private:
     std::vector<Piece> deferred_mutations_;
     std::vector<RecordHeader> unrepaired_headers_;  // See RecoveredShard.
 
-    Duration max_write_hold_;
-    Timer write_hold_;                  // Pending while writes are held.
+    Duration max_write_pause_;
+    Timer write_pause_;                 // Pending while writes are held.
     std::deque<Piece> waiting_pieces_;  // For room in the log. Each router bounds its open pieces.
     Timer admission_timer_;
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.

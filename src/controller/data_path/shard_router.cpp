@@ -254,7 +254,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
             return is_mutation(request.io.operation) && request.io.volume == refused.volume &&
                    request.io.writer.host == refused.writer.host &&
                    request.io.writer.association == refused.writer.association &&
-                   (outdated_version == 0 ? request.io.writer.proof_token != result.proof_token
+                   (outdated_version == 0 ? request.io.writer.proof_id != result.proof_id
                                           : request.io.writer.expected_refusal_version == outdated_version);
         });
     }
@@ -302,11 +302,11 @@ void ShardRouter::suspend_partial_write(RoutedRequest& request) {
     // The oldest entries belong to associations that ended without a proof.
     if (partial_writes_.size() >= kMaxPartialWriteCount) partial_writes_.erase(partial_writes_.begin());
     const uint64_t token = next_partial_write_token_++;
-    partial_writes_[token] = {std::exchange(request.result.proof_token, token), std::move(request.applied_pieces)};
+    partial_writes_[token] = {std::exchange(request.result.proof_id, token), std::move(request.applied_pieces)};
 }
 
 void ShardRouter::resume_partial_write(RoutedRequest& request) {
-    uint64_t& token = request.io.writer.proof_token;
+    uint64_t& token = request.io.writer.proof_id;
     if (auto entry = partial_writes_.extract(token)) {
         token = entry.mapped().owner_token;
         request.applied_pieces = std::move(entry.mapped().applied_pieces);

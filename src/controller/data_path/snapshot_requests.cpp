@@ -20,14 +20,14 @@ Future<IoResult> submit_request(VolumeService& service, IoRequest request) {
 Task<std::optional<ShardId>> run_barrier_step(VolumeService& service, const SnapshotBarrier& barrier,
                                               IoOperation operation, Instant deadline) {
     const Executor& executor = co_await GetExecutor{};
-    const auto hold_timeout_ms = static_cast<uint8_t>(std::clamp<int64_t>(barrier.hold_timeout / 1ms, 1, UINT8_MAX));
+    const auto pause_timeout_ms = static_cast<uint8_t>(std::clamp<int64_t>(barrier.pause_timeout / 1ms, 1, UINT8_MAX));
     std::vector<Future<IoResult>> results;
     results.reserve(barrier.shards.size());
     for (const ShardId shard : barrier.shards) {
         results.push_back(submit_request(service, {.operation = operation,
                                                    .shard = shard,
-                                                   .view = {.generation = barrier.generation},
-                                                   .hold_timeout_ms = hold_timeout_ms}));
+                                                   .dataset = {.generation = barrier.generation},
+                                                   .pause_timeout_ms = pause_timeout_ms}));
     }
     for (size_t index = 0; index < results.size(); ++index) {
         const auto result = co_await await_with_timeout(std::move(results[index]), deadline - executor.get_time());
@@ -55,7 +55,7 @@ Task<Status> run_snapshot_barrier(VolumeService& service, SnapshotBarrier barrie
     }
     if (!failed_shard) co_return Status();
     co_return make_error(StatusCode::kUnavailable, "shard {} changed owner, or held its writes for the limit of {} ms",
-                         *failed_shard, barrier.hold_timeout / 1ms);
+                         *failed_shard, barrier.pause_timeout / 1ms);
 }
 
 Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& service, ShardId shard) {

@@ -9,7 +9,7 @@ namespace vdarray {
 struct SnapshotBarrier {
     std::vector<ShardId> shards;  // Distinct.
     Generation generation = 0;    // Of a pending snapshot in the committed catalog. Never used for a second barrier.
-    Duration hold_timeout{};      // An owner then admits writes again, and the barrier fails. Limited to 255 ms.
+    Duration pause_timeout{};     // An owner then admits writes again, and the barrier fails. Limited to 255 ms.
 };
 
 // Success means that each shard has committed the marker, and that none admitted a write after its marker before all

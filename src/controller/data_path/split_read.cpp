@@ -35,7 +35,7 @@ Sequence CrossingWriteTable::get_crossing_sequence(BranchId branch, uint64_t off
 }
 
 ReadVersion CrossingWriteTable::get_read_version(const IoRequest& read, Sequence start_sequence) const {
-    const BranchId branch = read.get_view().branch;
+    const BranchId branch = read.get_dataset().branch;
     return {.included_sequence = start_sequence,
             .start_crossing_sequence = get_crossing_sequence(branch, read.offset),
             .end_crossing_sequence = get_crossing_sequence(branch, read.offset + read.length)};

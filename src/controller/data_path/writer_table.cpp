@@ -33,13 +33,13 @@ uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer,
     const auto contender = std::ranges::find(entry.contenders, writer.association, &Contender::association);
     const bool is_reserved = std::any_of(entry.contenders.begin(), contender,
                                          [now](const Contender& older) { return older.reservation_deadline > now; });
-    if (is_reserved || (entry.association != writer.association && writer.proof_token != entry.token)) {
+    if (is_reserved || (entry.association != writer.association && writer.proof_id != entry.token)) {
         ++refusal_version_;
         record_refusal(entry, writer, now);
         return entry.token;
     }
     if (contender != entry.contenders.end()) entry.contenders.erase(contender);
-    if (std::exchange(entry.association, writer.association) != writer.association) entry.proof_token = entry.token;
+    if (std::exchange(entry.association, writer.association) != writer.association) entry.proof_id = entry.token;
     ++entry.token;
     if (is_new_exclusive_writer) invalidate_other_client_ids(volume, writer);
     return 0;
@@ -60,10 +60,10 @@ void WriterTable::record_refusal(Entry& entry, const WriterIdentity& writer, Ins
     if (contender == entry.contenders.end()) {
         if (entry.contenders.size() == kMaxContenderCount) entry.contenders.erase(entry.contenders.begin());
         entry.contenders.push_back({writer.association, entry.token, kMinReservationTimeout});
-    } else if (writer.proof_token >= contender->min_token && writer.proof_token < entry.token) {
+    } else if (writer.proof_id >= contender->min_token && writer.proof_id < entry.token) {
         contender->min_token = entry.token;
         // After a failover, the one late proof of the abandoned association must not delay its successor.
-        if (writer.proof_token <= entry.proof_token && !std::exchange(contender->has_lost_to_other_proof, true)) return;
+        if (writer.proof_id <= entry.proof_id && !std::exchange(contender->has_lost_to_other_proof, true)) return;
         contender->reservation_deadline = now + contender->reservation_timeout;
         contender->reservation_timeout = std::min(2 * contender->reservation_timeout, kMaxReservationTimeout);
     }

@@ -34,7 +34,7 @@ private:
     struct Entry {
         uint64_t token = 0;  // Incremented by each admitted write.
         std::optional<uint64_t> association;
-        uint64_t proof_token = 0;           // With which `association` was first admitted.
+        uint64_t proof_id = 0;              // With which `association` was first admitted.
         std::vector<Contender> contenders;  // Oldest first. A reservation does not refuse older ones.
     };
 

@@ -1,12 +1,12 @@
 #include "frontend/nbd/connection_recorder.h"
 
-#include "controller/nbd_sessions.h"
+#include "catalog/nbd_sessions.h"
 
 namespace vdarray::nbd {
 namespace {
 
 NbdSession make_session(const Export& target) {
-    const BranchId branch = target.view.branch == BranchId{target.volume} ? kNoBranch : target.view.branch;
+    const BranchId branch = target.dataset.branch == BranchId{target.volume} ? kNoBranch : target.dataset.branch;
     return {target.host.address, target.host.name_hint, target.volume, target.catalog_version, branch};
 }
 

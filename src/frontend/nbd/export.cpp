@@ -84,18 +84,18 @@ Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& na
 bool is_host_exclusive(const HostAccess& access) { return access.host != nullptr && !access.host->allows_multi_conn; }
 
 Status check_export(const Catalog& catalog, const Export& target) {
-    if (!target.view.is_head()) {
-        const std::optional<Volume> snapshot = catalog.find_snapshot(target.view);
+    if (!target.dataset.is_head()) {
+        const std::optional<Volume> snapshot = catalog.find_snapshot(target.dataset);
         if (snapshot && is_visible_since(catalog, *snapshot, target.host, target.catalog_version)) return {};
         return make_error(StatusCode::kNotFound, "snapshot {} was deleted, or its grant was revoked",
-                          target.view.generation);
+                          target.dataset.generation);
     }
     const Volume* volume = catalog.find_volume(target.volume);
     const HostAccess access = catalog.resolve_host_access(target.host);
     if (volume == nullptr || !access.is_volume_visible_since(target.volume, target.catalog_version)) {
         return make_error(StatusCode::kNotFound, "volume {} was deleted, or its grant was revoked", target.volume);
     }
-    if (volume->get_view() != target.view) {
+    if (volume->get_dataset() != target.dataset) {
         return make_error(StatusCode::kNotFound, "volume {} was rolled back", volume->name);
     }
     if (is_host_exclusive(access) != target.exclusive_writer.has_value())

@@ -29,12 +29,12 @@ Result<ExportName> parse_export_name(std::string_view text);
 Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& name, const HostIdentity& host);
 
 // Absent for base:allocation. Otherwise the snapshot whose differences from the export it reports.
-using MetaContext = std::optional<VolumeView>;
+using MetaContext = std::optional<VolumeDataset>;
 
 // The outcome of a negotiation.
 struct Export {
     VolumeId volume = 0;
-    VolumeView view;
+    VolumeDataset dataset;
     VolumeId attachment_id = 0;
     ShardId shard = 0;
     uint64_t size_bytes = 0;

@@ -28,8 +28,8 @@ std::vector<NamedContext> match_contexts(const Catalog& catalog, const Volume* v
         if (contexts.size() == (is_listing ? kMaxListedContextCount : kMaxSelectedContextCount)) break;
         if (!snapshot.is_active() || !(includes_all_snapshots || snapshot_names.contains(snapshot.name))) continue;
         if (const SnapshotMember* member = snapshot.find_member(source_id)) {
-            contexts.push_back(
-                {std::string(kChangesContextPrefix) + snapshot.name, VolumeView{member->branch, snapshot.generation}});
+            contexts.push_back({std::string(kChangesContextPrefix) + snapshot.name,
+                                VolumeDataset{member->branch, snapshot.generation}});
         }
     }
     return contexts;

@@ -1,6 +1,6 @@
 #include "frontend/nbd/negotiation.h"
 
-#include "controller/nbd_sessions.h"
+#include "catalog/nbd_sessions.h"
 #include "frontend/nbd/meta_contexts.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/transmission.h"
@@ -38,7 +38,7 @@ private:
 ExportDescription describe_export(const Export& target) {
     constexpr uint16_t kFlags = kExportHasFlags | kExportSendFlush;
     constexpr uint16_t kWritableFlags = kExportSendFua | kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
-    return {target.size_bytes, kFlags | (target.view.is_head() ? kWritableFlags : kExportReadOnly) |
+    return {target.size_bytes, kFlags | (target.dataset.is_head() ? kWritableFlags : kExportReadOnly) |
                                    (target.has_structured_replies ? kExportSendDontFragment : 0) |
                                    (target.exclusive_writer ? 0 : kExportMultiConnection)};
 }
@@ -163,7 +163,7 @@ private:
         send_reply(OptionReply::kAck);
         if (is_opening) co_return start_transmission(*target);
         // A client that describes each listed export in turn gets the whole timeout for each.
-        const std::pair list_key(!target->view.is_head(), target->volume);
+        const std::pair list_key(!target->dataset.is_head(), target->volume);
         if (list_key <= last_described_key_) co_return;
         last_described_key_ = list_key;
         restart_timeout();
@@ -207,7 +207,7 @@ private:
         const Result<Volume> volume = find_exported_volume(*catalog, *name, host);
         CO_RETURN_IF_ERROR(volume.status());
         Export target{.volume = volume->id,
-                      .view = volume->get_view(),
+                      .dataset = volume->get_dataset(),
                       .attachment_id = volume->get_attachment_id(),
                       .shard = volume->shard,
                       .size_bytes = volume->size_bytes,

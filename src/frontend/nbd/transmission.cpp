@@ -95,8 +95,8 @@ private:
     }
 
     bool is_export_deleted(const Catalog& catalog) const {
-        return export_.view.is_head() ? catalog.find_volume(export_.volume) == nullptr
-                                      : !catalog.find_snapshot(export_.view);
+        return export_.dataset.is_head() ? catalog.find_volume(export_.volume) == nullptr
+                                         : !catalog.find_snapshot(export_.dataset);
     }
 
     // A revoked host must not receive a backlog of read data, which precedes any further reply. The backlog of a
@@ -223,7 +223,7 @@ private:
         if (length == 0 || (offset | length) % kSectorSize != 0) return Error::kInvalid;
         if (rules_->has_payload && length > kMaxTransferSize) return Error::kInvalid;
         if (header_.command == Command::kBlockStatus && export_.contexts.empty()) return Error::kInvalid;
-        if (is_mutation(rules_->operation) && !export_.view.is_head()) return Error::kNotPermitted;
+        if (is_mutation(rules_->operation) && !export_.dataset.is_head()) return Error::kNotPermitted;
         const bool is_in_range = offset <= export_.size_bytes && length <= export_.size_bytes - offset;
         return is_in_range ? Error::kNone : rules_->out_of_range_error;
     }
@@ -278,7 +278,7 @@ private:
     void submit_block_status(ClientRequest request) {
         const MetaContext& base = export_.contexts[request.detail >> kContextIndexShift];
         request.io.operation = base ? IoOperation::kGetChanges : IoOperation::kGetAllocation;
-        request.io.base_view = base.value_or(VolumeView{});
+        request.io.base_dataset = base.value_or(VolumeDataset{});
         submit(std::move(request));
     }
 
@@ -295,7 +295,7 @@ private:
                        .length = header_.length,
                        .writer = writer_,
                        .data = std::move(payload_),
-                       .view = export_.view,
+                       .dataset = export_.dataset,
                        .host = host_key_,
                        .catalog_version = export_.catalog_version,
                        .close_monitor = is_mutation(rules_->operation) ? get_close_monitor() : nullptr},
@@ -458,7 +458,8 @@ private:
 std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, PooledFrontend& frontend,
                                                     Export target) {
     Attachment attachment = context.pool.get_service().attach_volume(target.attachment_id);
-    context.pool.get_traffic_meter().record_attachment({target.host.address, /*nqn=*/"", target.volume, target.view});
+    context.pool.get_traffic_meter().record_attachment(
+        {target.host.address, /*nqn=*/"", target.volume, target.dataset});
     return std::make_unique<Transmission>(std::move(context), frontend, std::move(target), std::move(attachment),
                                           std::nullopt);
 }

@@ -72,7 +72,7 @@ private:
     struct Arrival {
         bool was_visible = false;  // The command's volume.
         bool is_revoked = false;
-        VolumeView view;  // Of its requests.
+        VolumeDataset dataset;  // Of its requests.
         size_t open_request_count = 0;
         CommandStatus status = CommandStatus::kSuccess;  // The first error of its requests.
     };
@@ -135,7 +135,7 @@ private:
     Task<> retry_if_rolled_back(CommandIndex index) {
         update_catalog(co_await wait_for_catalog());
         const Volume* volume = find_visible_volume(get_command(index).namespace_id);
-        const bool is_rolled_back = volume != nullptr && volume->get_view() != arrivals_[index].view;
+        const bool is_rolled_back = volume != nullptr && volume->get_dataset() != arrivals_[index].dataset;
         submit_if_valid(index, is_rolled_back ? check_ranges(index) : CommandStatus::kInvalidNamespace);
     }
 
@@ -169,7 +169,7 @@ private:
         if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
         const Buffer& data = get_command_data(index);
         const IoOperation operation = get_operation(command);
-        arrivals_[index].view = volume->get_view();
+        arrivals_[index].dataset = volume->get_dataset();
         arrivals_[index].status = CommandStatus::kSuccess;
         arrivals_[index].open_request_count = 1;  // Until the loop ends, because `submit` can call on_result.
         for (size_t range_index = 0; has_effect(command) && range_index < get_range_count(command); ++range_index) {
@@ -183,7 +183,7 @@ private:
                            .length = uint64_t{range.lba_count} * kLbaSize,
                            .writer = writer_,
                            .data = operation == IoOperation::kWrite ? data : Buffer(),
-                           .view = volume->get_view(),
+                           .dataset = volume->get_dataset(),
                            .host = host_key_,
                            .catalog_version = catalog_->version,
                            .limit_deadline = get_limit_deadline(index)},

@@ -3,9 +3,9 @@
 
 #include <set>
 
+#include "catalog/snapshot_edits.h"
 #include "common/codec.h"
 #include "common/config.h"
-#include "controller/snapshot_edits.h"
 #include "frontend/nvme/protocol.h"
 
 namespace vdarray::nvme {

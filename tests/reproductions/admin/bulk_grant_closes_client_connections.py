@@ -46,14 +46,14 @@ def detect_fault():
         )
         return result.returncode
 
-    initial_view_count = field.count_views()
+    initial_view_count = field.count_datasets()
     writers = [field.VolumeWriter(volume, index % 2) for index, volume in enumerate(field.VOLUMES[:4])]
     time.sleep(1)
     with ThreadPoolExecutor(HOST_COUNT if is_parallel else 1) as executor:
         failure_count = sum(map(bool, executor.map(grant_volumes, range(HOST_COUNT))))
     time.sleep(2)
     field.stop_writers(writers)
-    view_change_count = field.count_views() - initial_view_count
+    view_change_count = field.count_datasets() - initial_view_count
     print(f"  failed commands: {failure_count}, view changes: {view_change_count}")
     for name in ["controller-0", "controller-1"]:
         print(

@@ -1,4 +1,4 @@
-"""A backup without the catalog's root copy is refused as ambiguous after a power cut, with no clone or clock error.
+"""A backup without the catalog's root copy is refused as ambiguous after a power cut, with no fork or clock error.
 
 Trigger: two nightly backups, with a power cut between them. The catalog's root copy, which is replaced every 30 s,
 vanishes during both copies, and those of the data shards during the second.

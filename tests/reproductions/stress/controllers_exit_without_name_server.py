@@ -19,7 +19,7 @@ enter_namespaces()
 
 from field import (  # noqa: E402
     WORK_DIRECTORY,
-    count_views,
+    count_datasets,
     nbd,
     open_volume,
     read_log,
@@ -66,7 +66,7 @@ def detect_fault():
         if try_write(0) or try_write(1):
             resumption_time = round(time.monotonic() - recovery_time, 1)
         time.sleep(0.1)
-    print(f"seconds until the first write: {resumption_time}; views: {count_views()}", *list_exits(), sep="\n")
+    print(f"seconds until the first write: {resumption_time}; views: {count_datasets()}", *list_exits(), sep="\n")
     return bool(list_exits()) or resumption_time is None or resumption_time > TIME_LIMIT
 
 

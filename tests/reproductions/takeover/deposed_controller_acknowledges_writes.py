@@ -32,12 +32,12 @@ def detect_bug(array, is_control):
     )
     client = NbdClient(volume["name"], 1, timeout=5)
     client.write_data(0, b"a" * 4096)
-    view_count = array.read_log(CONTROLLERS[0]).count("leading view")
+    dataset_count = array.read_log(CONTROLLERS[0]).count("leading view")
 
     array.drop_packets(CONTROLLERS[1:], CONTROLLERS[:1] + (DRIVES if is_control else DRIVES[:7]))
     if not is_control:
         array.drop_packets(CONTROLLERS[:1], DRIVES[7:])
-    wait_until(lambda: array.read_log(CONTROLLERS[0]).count("leading view") > view_count, 15, "a new view")
+    wait_until(lambda: array.read_log(CONTROLLERS[0]).count("leading view") > dataset_count, 15, "a new view")
     time.sleep(3)
     print(array.describe_status(CONTROLLERS[0]))
     deposed_count = count_acknowledged_writes(client, 10)

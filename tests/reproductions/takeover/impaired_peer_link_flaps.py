@@ -16,7 +16,7 @@ OBSERVATION_SECONDS = 40
 MAX_VIEW_COUNT = 5  # A backoff of 3, 6, 12 and 24 s, as for a slow controller, stays within this.
 
 
-def count_views(array):
+def count_datasets(array):
     return sum(array.read_log(name).count("leading view") for name in CONTROLLERS)
 
 
@@ -24,7 +24,7 @@ def detect_bug(array, is_control):
     array.start(use_namespace=True)
     volume = next(volume for volume in array.create_volumes(4) if volume["owner"] == CONTROLLERS[1])
     client = NbdClient(volume["name"], 0)
-    initial_view_count = count_views(array)
+    initial_view_count = count_datasets(array)
     condition = "" if is_control else "numgen random mod 100 < 20" if "--loss" in sys.argv else "meta length > 1500"
     array.drop_packets(CONTROLLERS[:1], CONTROLLERS[1:], action=f"{condition} drop")
     latencies = []
@@ -33,10 +33,10 @@ def detect_bug(array, is_control):
         client.write_data(0, os.urandom(4096))
         latencies.append(time.monotonic() - start_time)
         time.sleep(0.005)
-    view_count = count_views(array) - initial_view_count
+    dataset_count = count_datasets(array) - initial_view_count
     stalls = [latency for latency in latencies if latency > 0.5]
-    print(f"view_count={view_count} write_count={len(latencies)}; {len(stalls)} stalls took {sum(stalls):.1f} s")
-    return view_count > MAX_VIEW_COUNT
+    print(f"dataset_count={dataset_count} write_count={len(latencies)}; {len(stalls)} stalls took {sum(stalls):.1f} s")
+    return dataset_count > MAX_VIEW_COUNT
 
 
 run_main(detect_bug)

@@ -30,7 +30,7 @@ def write_blocks(volume_name, controller_index, write_times, reset_times):
             time.sleep(0.05)
 
 
-def count_views(array):
+def count_datasets(array):
     return sum(array.read_log(name).count("leading view") for name in CONTROLLERS)
 
 
@@ -49,14 +49,14 @@ def detect_bug(array, is_control):
         array.kill_nodes(DRIVES[1])
         array.start_nodes(DRIVES[1])
     time.sleep(SETTLING_SECONDS)
-    view_count, start_time = count_views(array), time.monotonic()
+    dataset_count, start_time = count_datasets(array), time.monotonic()
     time.sleep(OBSERVATION_SECONDS)
-    view_count = count_views(array) - view_count
+    dataset_count = count_datasets(array) - dataset_count
     times = [start_time, *(value for value in write_times if value > start_time), time.monotonic()]
     stall_seconds = sum(later - earlier for earlier, later in zip(times, times[1:]) if later - earlier > 0.5)
-    print(f"in {OBSERVATION_SECONDS} s: new views={view_count}, lost connections="
+    print(f"in {OBSERVATION_SECONDS} s: new views={dataset_count}, lost connections="
           f"{sum(value > start_time for value in reset_times)}, {volume_name} took no write for {stall_seconds:.1f} s")
-    return view_count > 1
+    return dataset_count > 1
 
 
 run_main(detect_bug)

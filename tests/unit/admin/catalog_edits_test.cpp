@@ -1,11 +1,11 @@
-#include "admin/catalog_edits.h"
+#include "catalog/catalog_edits.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "controller/catalog_size.h"
-#include "controller/volume_deletion.h"
+#include "catalog/catalog_size.h"
+#include "catalog/volume_deletion.h"
 
 namespace vdarray {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "admin/events/event_query.h"
 #include "admin/events/event_recorder.h"
-#include "controller/catalog_size.h"
-#include "controller/event_log_edits.h"
-#include "controller/volume_deletion.h"
+#include "catalog/catalog_size.h"
+#include "catalog/event_log_edits.h"
+#include "catalog/volume_deletion.h"
 #include "support/simulation.h"
 
 namespace vdarray {

@@ -32,7 +32,7 @@ TEST_F(SnapshotAccessTest, GrantedSnapshotIsReadableUntilItsRevocation) {
     ASSERT_EQ(set_grants(catalog, "db", {"data@first"}, /*is_granted=*/true), Status());
     const Volume snapshot = catalog.find_snapshot("data@first").value();
     const IoRequest request{.volume = snapshot.id,
-                            .view = snapshot.get_view(),
+                            .dataset = snapshot.get_dataset(),
                             .host = make_host_key({"192.0.2.1"}),
                             .catalog_version = ++catalog.version};
     AccessCache cache;

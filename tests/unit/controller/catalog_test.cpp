@@ -1,4 +1,4 @@
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 
 #include <gmock/gmock.h>
 

@@ -189,15 +189,15 @@ TEST_F(ShardRouterTest, DoesNotRepeatAppliedPiecesAfterAProof) {
     IoRequest write = make_write(1, 0, 3 * kMaxRecordPayload);
     submit(write);
     router.complete_piece(pieces[0].id, {});
-    router.complete_piece(pieces[1].id, {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(pieces[1].id, {.status = IoStatus::kNeedsProof, .proof_id = 7});
     router.complete_piece(pieces[2].id, {});
     ASSERT_EQ(results.at(0).status, IoStatus::kNeedsProof);
 
-    write.writer.proof_token = results[0].proof_token;
+    write.writer.proof_id = results[0].proof_id;
     submit(write);
     ASSERT_EQ(pieces.size(), 4);
     EXPECT_EQ(pieces[3].request.offset, kMaxRecordPayload);
-    EXPECT_EQ(pieces[3].request.writer.proof_token, 7);
+    EXPECT_EQ(pieces[3].request.writer.proof_id, 7);
     router.complete_piece(pieces[3].id, {});
     EXPECT_EQ(results.at(1).status, IoStatus::kOk);
 }
@@ -212,9 +212,9 @@ TEST_F(ShardRouterTest, OneRefusalReturnsTheBacklogOfALimitedAssociation) {
         submit(write);
     }
     ASSERT_EQ(pieces.size(), 1);
-    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     ASSERT_EQ(results.size(), 2);
-    for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
+    for (const IoResult& result : results) EXPECT_EQ(result.proof_id, 7);
 }
 
 TEST_F(ShardRouterTest, OneRefusalReturnsAnUnlimitedBacklogExceptItsProvenWrites) {
@@ -222,14 +222,14 @@ TEST_F(ShardRouterTest, OneRefusalReturnsAnUnlimitedBacklogExceptItsProvenWrites
     uint64_t offset = 0;
     for (const uint64_t token : {0, 0, 0, 7}) {
         IoRequest write = make_write(1, offset += 4 * kMiB, 2 * kMiB);
-        write.writer = {.host = 1, .association = 10, .proof_token = token};
+        write.writer = {.host = 1, .association = 10, .proof_id = token};
         submit(write);
     }
     for (size_t index = 0, count = pieces.size(); index < count; ++index)
-        router.complete_piece(PieceId(pieces[index].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+        router.complete_piece(PieceId(pieces[index].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     EXPECT_EQ(results.size(), 3);
     simulation.run_for(10ms);
-    EXPECT_EQ(pieces.back().request.writer.proof_token, 7);
+    EXPECT_EQ(pieces.back().request.writer.proof_id, 7);
 }
 
 TEST_F(ShardRouterTest, RefusalOfAConditionalWriteReturnsOnlyTheBacklogWithItsCondition) {
@@ -242,9 +242,9 @@ TEST_F(ShardRouterTest, RefusalOfAConditionalWriteReturnsOnlyTheBacklogWithItsCo
         submit(write);
     }
     ASSERT_EQ(pieces.size(), 1);
-    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     ASSERT_EQ(results.size(), 3);
-    for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
+    for (const IoResult& result : results) EXPECT_EQ(result.proof_id, 7);
     answer_pieces_for(1s);
     ASSERT_EQ(pieces.size(), 4);
     EXPECT_EQ(pieces[1].request.writer.expected_refusal_version, 0);
@@ -256,18 +256,18 @@ TEST_F(ShardRouterTest, OnlyAcceptedWritesCountAgainstTheVolumeLimit) {
     constexpr size_t kConnectionCount = 100;
     scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
     router.set_owner(Epoch{1});
-    const auto submit_writes = [this](uint64_t proof_token) {
+    const auto submit_writes = [this](uint64_t proof_id) {
         for (uint64_t connection = 1; connection <= kConnectionCount; ++connection) {
             IoRequest write = make_write(1, connection * kMiB, 8 * kKiB);
             write.connection = connection;
-            write.writer = {.host = 1, .association = connection, .proof_token = proof_token};
+            write.writer = {.host = 1, .association = connection, .proof_id = proof_id};
             submit(write);
         }
     };
     submit_writes(0);
     while (answered_piece_count < pieces.size()) {
         router.complete_piece(PieceId(pieces[answered_piece_count++].id),
-                              {.status = IoStatus::kNeedsProof, .proof_token = 7});
+                              {.status = IoStatus::kNeedsProof, .proof_id = 7});
         simulation.run_for(1ms);
     }
     ASSERT_EQ(results.size(), kConnectionCount);
@@ -290,7 +290,7 @@ TEST_F(ShardRouterTest, ResubmittedCommitPassesTheResubmittedBacklogOfItsConnect
         write.writer = {.host = 1, .association = 10};
         submit(write);
     }
-    router.complete_piece(PieceId(pieces.at(1).id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(PieceId(pieces.at(1).id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     ASSERT_EQ(results.size(), 1 + writes.size());
     std::ranges::rotate(writes, writes.begin() + 1);  // The started write completes after the waiting ones.
     for (size_t index = 0; index < writes.size(); ++index) {

@@ -1,8 +1,8 @@
-#include "controller/snapshot_edits.h"
+#include "catalog/snapshot_edits.h"
 
 #include "controller/data_path/shard_datasets.h"
 #include "io/random.h"
-#include "restore/restorable_views.h"
+#include "restore/restorable_datasets.h"
 #include "store/manifest.h"
 #include "unit/controller/snapshot_fixture.h"
 
@@ -26,7 +26,7 @@ TEST_F(SnapshotEditsTest, DeletedMemberFreesItsNameAtOnceAndItsBlocksOnRemoval) 
     take_snapshot("s");
     ASSERT_EQ(delete_snapshot(catalog, "data@s"), Status());
     EXPECT_THAT(list_snapshots(), ElementsAre("wal@s"));
-    const std::set<VolumeView> members = list_deleted_snapshot_members(catalog);
+    const std::set<VolumeDataset> members = list_deleted_snapshot_members(catalog);
     ASSERT_EQ(delete_snapshot(catalog, "s"), Status());
     take_snapshot("s");
     EXPECT_TRUE(is_retained({BranchId{kData}, 1}));
@@ -139,7 +139,7 @@ TEST_F(SnapshotEditsTest, RestoreOmitsAWholeSnapshotIfOneShardLacksItsMarker) {
     ASSERT_EQ(clone_snapshot(catalog, "data@new", "data-copy"), Status());
     ASSERT_EQ(clone_snapshot(catalog, "wal@new", "wal-copy"), Status());
     ASSERT_EQ(request_snapshot(catalog, "pending", {kData}, kTimeMs), Status());
-    const OmittedViews omitted = remove_unrestorable_views(catalog, make_checkpoints(catalog, {3, 1}));
+    const OmittedDatasets omitted = remove_unrestorable_datasets(catalog, make_checkpoints(catalog, {3, 1}));
     EXPECT_THAT(omitted.snapshot_names, ElementsAre("new"));
     EXPECT_THAT(omitted.volume_names, ElementsAre("wal-copy"));
     EXPECT_THAT(list_snapshots(), ElementsAre("data@old", "wal@old"));
@@ -154,7 +154,7 @@ TEST_F(SnapshotEditsTest, RestoreKeepsALateCloneWhoseSourceIsPurged) {
     take_snapshot("late");
     ASSERT_EQ(clone_snapshot(catalog, "data@late", "successor"), Status());
     purge_volume(catalog, kData);
-    EXPECT_THAT(remove_unrestorable_views(catalog, make_checkpoints(catalog, {1, 1})).volume_names, IsEmpty());
+    EXPECT_THAT(remove_unrestorable_datasets(catalog, make_checkpoints(catalog, {1, 1})).volume_names, IsEmpty());
     EXPECT_NE(catalog.find_volume("successor"), nullptr);
 }
 
@@ -167,7 +167,8 @@ TEST_F(SnapshotEditsTest, RestoreOmitsWhatARunningSourceHasDeletedMeanwhile) {
     ASSERT_EQ(delete_snapshot(later, "wal@deleted"), Status());
     ASSERT_EQ(roll_back_volumes(later, {"data@kept"}, "undo", kTimeMs), Status());
     purge_volume(later, later.find_volume("copy")->id);
-    EXPECT_THAT(remove_unrestorable_views(catalog, make_checkpoints(later, {2, 2})).volume_names, ElementsAre("copy"));
+    EXPECT_THAT(remove_unrestorable_datasets(catalog, make_checkpoints(later, {2, 2})).volume_names,
+                ElementsAre("copy"));
     EXPECT_THAT(list_snapshots(), ElementsAre("data@kept", "wal@kept"));
 }
 

@@ -3,9 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "admin/catalog_edits.h"
-#include "controller/snapshot_edits.h"
-#include "controller/volume_deletion.h"
+#include "catalog/catalog_edits.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/volume_deletion.h"
 
 namespace vdarray {
 
@@ -36,14 +36,14 @@ protected:
     // Returns the names of the visible snapshot members, oldest first.
     std::vector<std::string> list_snapshots() const {
         std::vector<std::string> names;
-        for (const OwnedView& owned : catalog.list_views()) {
-            if (const std::optional<Volume> snapshot = catalog.find_snapshot(owned.view))
+        for (const OwnedDataset& owned : catalog.list_datasets()) {
+            if (const std::optional<Volume> snapshot = catalog.find_snapshot(owned.dataset))
                 names.push_back(snapshot->name);
         }
         return names;
     }
-    bool is_retained(VolumeView view) const {
-        return std::ranges::count(catalog.list_views(), view, &OwnedView::view) == 1;
+    bool is_retained(VolumeDataset dataset) const {
+        return std::ranges::count(catalog.list_datasets(), dataset, &OwnedDataset::dataset) == 1;
     }
 
     Catalog catalog{.array_id = 1, .shard_count = 2};

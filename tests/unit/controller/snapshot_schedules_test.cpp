@@ -1,4 +1,4 @@
-#include "controller/snapshot_schedules.h"
+#include "catalog/snapshot_schedules.h"
 
 #include "unit/controller/snapshot_fixture.h"
 

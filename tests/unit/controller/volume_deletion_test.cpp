@@ -1,4 +1,4 @@
-#include "controller/volume_deletion.h"
+#include "catalog/volume_deletion.h"
 
 #include "unit/controller/snapshot_fixture.h"
 
@@ -46,7 +46,7 @@ TEST_F(VolumeDeletionTest, VolumeAndItsSnapshotsAreRemovedAfter24HoursAndItsClon
     apply_removals();
     EXPECT_FALSE(is_retained({BranchId{kData}}) || is_retained({BranchId{kData}, 1}));
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, IsEmpty());
-    EXPECT_EQ(catalog.branches.origins.at(catalog.find_volume("copy")->branch), (VolumeView{BranchId{kData}, 1}));
+    EXPECT_EQ(catalog.branches.origins.at(catalog.find_volume("copy")->branch), (VolumeDataset{BranchId{kData}, 1}));
 }
 
 TEST_F(VolumeDeletionTest, OldestIsPurgedBeyondTheLimit) {

@@ -40,7 +40,7 @@ protected:
 
 TEST_F(WriterTableTest, NewWriterInvalidatesOnlyTheProofsOfItsExclusiveHost) {
     const auto request_token = [&](WriterIdentity writer) {
-        writer.proof_token = table.admit_write(1, writer, now);
+        writer.proof_id = table.admit_write(1, writer, now);
         return writer;
     };
     const WriterIdentity old_writer = request_token({.host = 1, .association = 10, .exclusive_host = 7});
@@ -53,11 +53,11 @@ TEST_F(WriterTableTest, NewWriterInvalidatesOnlyTheProofsOfItsExclusiveHost) {
 }
 
 TEST_F(WriterTableTest, RefusesAProofThatAnotherAssociationOvertook) {
-    const uint64_t old_token = admit_write(10);
+    const uint64_t old_beacon = admit_write(10);
     const uint64_t new_token = admit_write(11);
-    ASSERT_NE(old_token, 0);
+    ASSERT_NE(old_beacon, 0);
     EXPECT_EQ(admit_write(11, new_token), 0);
-    EXPECT_NE(admit_write(10, old_token), 0);
+    EXPECT_NE(admit_write(10, old_beacon), 0);
     EXPECT_EQ(admit_write(11), 0);
     EXPECT_EQ(table.admit_write(1, {}, now), 0);
 }

@@ -32,7 +32,7 @@ protected:
             ASSERT_LT(std::exchange(block_tags[(write.io.offset + offset) / kBlockSize], write.tag), write.tag);
         }
         results.emplace_back(std::move(write),
-                             IoResult{.proof_token = token, .refusal_version = owner->get_refusal_version()});
+                             IoResult{.proof_id = token, .refusal_version = owner->get_refusal_version()});
         submitted_writes.pop_front();
     }
     void deliver_random_result() {
@@ -40,12 +40,12 @@ protected:
         std::swap(results[random.generate_below(results.size())], results.back());
         auto [write, result] = std::move(results.back());
         results.pop_back();
-        if (result.proof_token == 0) {
+        if (result.proof_id == 0) {
             ++finished_count;
             std::ranges::move(sequencer.finish_request(write, result.refusal_version),
                               std::back_inserter(submitted_writes));
         } else if (sequencer.handle_refusal(write)) {
-            write.io.writer.proof_token = result.proof_token;
+            write.io.writer.proof_id = result.proof_id;
             writes_in_proof.push_back(std::move(write));
         }
     }
@@ -93,7 +93,7 @@ TEST_F(WriteSequencerTest, OverlappingWritesKeepTheirOrderThroughRefusalsAndEpoc
         if (!generate_bool(0.02)) continue;
         // Another queue of the same association, or another path.
         WriterIdentity writer{1, 1 + random.generate_below(2)};
-        writer.proof_token = owner->admit_write(1, writer, now);
+        writer.proof_id = owner->admit_write(1, writer, now);
         owner->admit_write(1, writer, now);
     }
     finish_writes();

@@ -2,7 +2,7 @@
 #include "store/manifest.h"
 #include "store/volume_damage.h"
 #include "store_fixture.h"
-#include "support/view_catalog.h"
+#include "support/dataset_catalog.h"
 
 namespace vdarray {
 namespace {
@@ -140,7 +140,7 @@ TEST_F(IncompleteBlocks, KeepTheirVolumeNamedAsAUserOfTheLostSegments) {
     const RunList runs = load_committed_runs();
     EXPECT_EQ(simulation
                   .run_task(harness->get_executor(),
-                            find_views_in_segments(reader, runs, *harness->get_version_tree(), data_segments))
+                            find_datasets_in_segments(reader, runs, *harness->get_version_tree(), data_segments))
                   ->volumes,
               std::set{kVolume});
 }
@@ -159,20 +159,20 @@ TEST_F(IncompleteBlocks, ReadOfAnUnreachableSegmentEndsOnceTheMapOmitsIt) {
 
 TEST_F(IncompleteBlocks, TakeTheirSectorsOnlyFromTheirOwnAncestors) {
     fill_volume();
-    ViewCatalog catalog(*harness, kVolume);
+    DatasetCatalog catalog(*harness, kVolume);
     storage.hidden_segments = data_segments;
-    std::map<VolumeView, Bytes> contents;
+    std::map<VolumeDataset, Bytes> contents;
     write_bytes(0, kSectorSize);
-    const VolumeView removed_snapshot = catalog.take_snapshot(kBranch);
+    const VolumeDataset removed_snapshot = catalog.take_snapshot(kBranch);
     write_bytes(kSectorSize, kSectorSize);
-    const VolumeView snapshot = catalog.take_snapshot(kBranch);
+    const VolumeDataset snapshot = catalog.take_snapshot(kBranch);
     const BranchId clone = catalog.clone_snapshot(snapshot);
     contents[snapshot] = contents[{clone}] = expected;
     const Buffer sector = make_random_buffer(kSectorSize, 1);
     harness->write(clone, 2 * kSectorSize, sector);
     std::ranges::copy(sector, contents[{clone}].begin() + 2 * kSectorSize);
     write_bytes(3 * kSectorSize, kSectorSize);
-    catalog.remove_view(removed_snapshot);
+    catalog.remove_dataset(removed_snapshot);
     // The first pass cannot read the oldest chunk, and the second completes the blocks.
     for (const bool is_completed : {false, true}) {
         for (uint64_t index = 1; index < kBlockCount / 2; ++index) write_bytes(index * kBlockSize, kBlockSize);
@@ -180,8 +180,8 @@ TEST_F(IncompleteBlocks, TakeTheirSectorsOnlyFromTheirOwnAncestors) {
         simulation.run_for(5min);
         storage.hidden_segments.clear();
         EXPECT_EQ(load_committed_runs().back()->footer.incomplete_blocks.empty(), is_completed);
-        for (const auto& [view, bytes] : contents)
-            EXPECT_TRUE(std::ranges::equal(harness->read_view(view, 0, bytes.size()).value(), bytes));
+        for (const auto& [dataset, bytes] : contents)
+            EXPECT_TRUE(std::ranges::equal(harness->read_dataset(dataset, 0, bytes.size()).value(), bytes));
     }
 }
 

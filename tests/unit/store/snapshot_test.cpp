@@ -2,7 +2,7 @@
 #include "store/map_page.h"
 #include "store/volume_damage.h"
 #include "store_fixture.h"
-#include "support/view_catalog.h"
+#include "support/dataset_catalog.h"
 
 namespace vdarray {
 namespace {
@@ -22,45 +22,45 @@ protected:
         }
     }
     // Seed 0 stands for zeros.
-    void expect_range(VolumeView view, uint64_t begin, uint64_t end, uint64_t seed) {
+    void expect_range(VolumeDataset dataset, uint64_t begin, uint64_t end, uint64_t seed) {
         for (uint64_t index = begin; index < end; ++index) {
-            const Result<Buffer> block = harness->read_view(view, index * kBlockSize, kBlockSize);
+            const Result<Buffer> block = harness->read_dataset(dataset, index * kBlockSize, kBlockSize);
             ASSERT_TRUE(block.ok()) << block.status();
             ASSERT_TRUE(std::ranges::equal(*block, make_block(index, seed)))
-                << "block " << index << " at generation " << view.generation;
+                << "block " << index << " at generation " << dataset.generation;
         }
     }
     void finish_background_work() {
         harness->flush_records();
         simulation.run_for(1min);
     }
-    uint64_t count_exclusive_blocks(VolumeView view) {
+    uint64_t count_exclusive_blocks(VolumeDataset dataset) {
         const std::vector<SnapshotUsage> usages = get_store().get_snapshot_usages();
-        const auto usage = std::ranges::find(usages, view, &SnapshotUsage::view);
+        const auto usage = std::ranges::find(usages, dataset, &SnapshotUsage::dataset);
         return usage == usages.end() ? 0 : usage->exclusive_bytes / kStoredBlockSize;
     }
     uint64_t count_volume_blocks(VolumeId volume) {
         return find_volume_usage(get_store().get_status().volumes, volume).block_count;
     }
     // With an empty cache.
-    double count_map_reads(VolumeView view, uint64_t index, uint64_t seed) {
+    double count_map_reads(VolumeDataset dataset, uint64_t index, uint64_t seed) {
         harness->crash_owners();
         const double initial_count = harness->get_counter("store_map_reads_total");
-        expect_range(view, index, index + 1, seed);
+        expect_range(dataset, index, index + 1, seed);
         return harness->get_counter("store_map_reads_total") - initial_count;
     }
-    // Removing a view that has blocks of its own starts a pass.
+    // Removing a dataset that has blocks of its own starts a pass.
     void merge_all_runs(BranchId branch) {
-        const VolumeView snapshot = catalog->take_snapshot(branch);
+        const VolumeDataset snapshot = catalog->take_snapshot(branch);
         const BranchId clone = catalog->clone_snapshot(snapshot);
         write_range(clone, 0, 100, 1);
         finish_background_work();
-        catalog->remove_view({clone});
-        catalog->remove_view(snapshot);
+        catalog->remove_dataset({clone});
+        catalog->remove_dataset(snapshot);
         finish_background_work();
     }
 
-    std::optional<ViewCatalog> catalog;
+    std::optional<DatasetCatalog> catalog;
 
 private:
     static Buffer make_block(uint64_t index, uint64_t seed) {
@@ -68,11 +68,11 @@ private:
     }
 };
 
-TEST_F(StoreSnapshotTest, ReportsSpaceOfEachViewAlsoAfterTakeover) {
+TEST_F(StoreSnapshotTest, ReportsSpaceOfEachDatasetAlsoAfterTakeover) {
     write_range(kBranch, 0, kBlockCount, 1);
-    const VolumeView first = catalog->take_snapshot(kBranch);
+    const VolumeDataset first = catalog->take_snapshot(kBranch);
     write_range(kBranch, 0, 100, 2);
-    const VolumeView second = catalog->take_snapshot(kBranch);
+    const VolumeDataset second = catalog->take_snapshot(kBranch);
     write_range(kBranch, 70, 200, 3);
     harness->apply_record(Operation::kZeroRange, kVolume, 350 * kBlockSize, 50 * kBlockSize);
     for (int round = 0; round < 2; ++round, harness->crash_owners()) {
@@ -83,7 +83,7 @@ TEST_F(StoreSnapshotTest, ReportsSpaceOfEachViewAlsoAfterTakeover) {
         EXPECT_EQ(count_volume_blocks(kVolume), 350U);
     }
 
-    catalog->remove_view(first);
+    catalog->remove_dataset(first);
     finish_background_work();
     EXPECT_EQ(count_exclusive_blocks(second), 180U);
     const BranchId clone = catalog->clone_snapshot(second);
@@ -94,7 +94,7 @@ TEST_F(StoreSnapshotTest, ReportsSpaceOfEachViewAlsoAfterTakeover) {
 
 TEST_F(StoreSnapshotTest, RemovalFreesSpaceInFullPool) {
     harness->pool_capacity = 3.4 * kBlockCount * kBlockSize;
-    std::vector<VolumeView> snapshots;
+    std::vector<VolumeDataset> snapshots;
     for (uint64_t seed = 1; seed <= 3; ++seed) {
         write_range(kBranch, 0, kBlockCount, seed);
         // Neither of the two has an exclusive block.
@@ -103,38 +103,38 @@ TEST_F(StoreSnapshotTest, RemovalFreesSpaceInFullPool) {
     }
     ASSERT_TRUE(get_store().is_full());
 
-    for (const VolumeView snapshot : std::span(snapshots).first(2)) catalog->remove_view(snapshot);
+    for (const VolumeDataset snapshot : std::span(snapshots).first(2)) catalog->remove_dataset(snapshot);
     harness->crash_owners();
     simulation.run_for(1min);
     EXPECT_FALSE(get_store().is_full());
     EXPECT_EQ(get_usage().released_bytes, 0U);
     EXPECT_LT(storage.get_stored_bytes(), 2.4 * kBlockCount * kBlockSize);
-    EXPECT_EQ(harness->read_view(snapshots[0], 0, kBlockSize).status().code(), StatusCode::kNotFound);
+    EXPECT_EQ(harness->read_dataset(snapshots[0], 0, kBlockSize).status().code(), StatusCode::kNotFound);
     expect_range(snapshots[2], 0, kBlockCount, 2);
     expect_range({kBranch}, 0, kBlockCount, 3);
 }
 
 TEST_F(StoreSnapshotTest, CloneOutlivesItsSourceAndKeepsOnlyWhatItSees) {
     write_range(kBranch, 0, kBlockCount, 1);
-    const VolumeView snapshot = catalog->take_snapshot(kBranch);
+    const VolumeDataset snapshot = catalog->take_snapshot(kBranch);
     const BranchId clone = catalog->clone_snapshot(snapshot);
     write_range(kBranch, 0, kBlockCount, 2);
     write_range(clone, 0, 100, 3);
     finish_background_work();
-    catalog->remove_view(snapshot);
-    catalog->remove_view({kBranch});
+    catalog->remove_dataset(snapshot);
+    catalog->remove_dataset({kBranch});
     finish_background_work();
     expect_range({clone}, 0, 100, 3);
     expect_range({clone}, 100, kBlockCount, 1);
     EXPECT_LT(get_usage().live_bytes, 1.02 * kBlockCount * kBlockSize);
 
-    catalog->remove_view({clone});
+    catalog->remove_dataset({clone});
     EXPECT_TRUE(simulation.run_until([this] { return storage.segments.empty(); }, 20s));
 }
 
 TEST_F(StoreSnapshotTest, KeepsMoreVersionsOfOneBlockThanFitInPage) {
     constexpr uint64_t kVersionCount = 2 * kMaxPageEntryCount + 1;
-    std::vector<VolumeView> snapshots;
+    std::vector<VolumeDataset> snapshots;
     for (uint64_t seed = 1; seed <= kVersionCount; ++seed) {
         harness->apply_record(Operation::kZeroRange, kVolume, 0, kBlockCount * kBlockSize);
         write_range(kBranch, 1, 2 + seed % 2, seed);
@@ -158,10 +158,10 @@ TEST_F(StoreSnapshotTest, LookUpCostDoesNotGrowWithChainOfRollbacks) {
     write_range(kBranch, 0, kBlockCount, 1);
     BranchId branch = kBranch;
     for (uint64_t index = 1; index < kBlockCount; ++index) {
-        const VolumeView snapshot = catalog->take_snapshot(branch);
+        const VolumeDataset snapshot = catalog->take_snapshot(branch);
         branch = catalog->clone_snapshot(snapshot);
-        catalog->remove_view({snapshot.branch});
-        catalog->remove_view(snapshot);
+        catalog->remove_dataset({snapshot.branch});
+        catalog->remove_dataset(snapshot);
         write_range(branch, index, index + 1, 2);
     }
     merge_all_runs(branch);
@@ -176,7 +176,7 @@ TEST_F(StoreSnapshotTest, RelocatedOldVersionDoesNotHideNewerOne) {
     for (uint64_t index = 1; index < kBlockCount; index += 2) {
         harness->apply_record(Operation::kZeroRange, kVolume, index * kBlockSize, kBlockSize);
     }
-    const VolumeView snapshot = catalog->take_snapshot(kBranch);
+    const VolumeDataset snapshot = catalog->take_snapshot(kBranch);
     write_range(kBranch, 0, kBlockCount, 2);
     finish_background_work();
     ASSERT_GT(harness->get_counter("store_segment_bytes_total", {{"cause", "collection"}}), 0);
@@ -184,9 +184,9 @@ TEST_F(StoreSnapshotTest, RelocatedOldVersionDoesNotHideNewerOne) {
     for (uint64_t index = 0; index < kBlockCount; ++index) expect_range(snapshot, index, index + 1, 1 - index % 2);
 }
 
-TEST_F(StoreSnapshotTest, DamageIsAttributedToViewsThatSeeIt) {
+TEST_F(StoreSnapshotTest, DamageIsAttributedToDatasetsThatSeeIt) {
     write_range(kBranch, 0, 30, 1);
-    const VolumeView damaged_snapshot = catalog->take_snapshot(kBranch);
+    const VolumeDataset damaged_snapshot = catalog->take_snapshot(kBranch);
     harness->flush_records();
     const std::set<SegmentId> damaged_segments{storage.segments.begin()->first};
     const BranchId clone = catalog->clone_snapshot(damaged_snapshot);
@@ -197,16 +197,16 @@ TEST_F(StoreSnapshotTest, DamageIsAttributedToViewsThatSeeIt) {
     const ChunkReader reader{storage, {.array_id = 1}};
     const Result<ManifestState> state = decode_manifest_state(harness->get_durable_state().checkpoint.state);
     const RunList runs = simulation.run_task(load_runs(reader, state)).value();
-    const AffectedViews views =
-        simulation.run_task(find_views_in_segments(reader, runs, *harness->get_version_tree(), damaged_segments))
+    const AffectedDatasets datasets =
+        simulation.run_task(find_datasets_in_segments(reader, runs, *harness->get_version_tree(), damaged_segments))
             .value();
-    EXPECT_EQ(views.volumes, std::set{to_number(clone)});
-    EXPECT_EQ(views.snapshots, std::set{damaged_snapshot});
+    EXPECT_EQ(datasets.volumes, std::set{to_number(clone)});
+    EXPECT_EQ(datasets.snapshots, std::set{damaged_snapshot});
 }
 
 TEST_F(StoreSnapshotTest, ForcedTakeoverPrunesNoVolumeOrCloneOfTheLostCatalog) {
-    const VolumeView snapshot = catalog->take_snapshot(kBranch);
-    ViewCatalog older_catalog = *catalog;
+    const VolumeDataset snapshot = catalog->take_snapshot(kBranch);
+    DatasetCatalog older_catalog = *catalog;
     const BranchId clone = catalog->clone_snapshot(snapshot);
     write_range(clone, 0, kBlockCount, 1);
     write_range(BranchId{kVolume + 1}, 0, kBlockCount, 2);
@@ -222,7 +222,7 @@ TEST_F(StoreSnapshotTest, ForcedTakeoverPrunesNoVolumeOrCloneOfTheLostCatalog) {
 
 TEST_F(StoreSnapshotTest, DiscardOfTheWholeAddressRangeKeepsSnapshots) {
     write_range(kBranch, 0, kBlockCount, 1);
-    const VolumeView snapshot = catalog->take_snapshot(kBranch);
+    const VolumeDataset snapshot = catalog->take_snapshot(kBranch);
     harness->apply_record(Operation::kZeroRange, kBranch, 0, kMaxAddressableVolumeSize);
     finish_background_work();
     expect_range(snapshot, 0, kBlockCount, 1);
@@ -231,7 +231,7 @@ TEST_F(StoreSnapshotTest, DiscardOfTheWholeAddressRangeKeepsSnapshots) {
 TEST_F(StoreSnapshotTest, CapturedCheckpointHasTheDatasetsThatAreRemovedBeforeItsFlush) {
     storage.is_object_store_paused = true;
     write_range(kBranch, 0, 10 * kBlockCount, 1);  // More than the concurrent flushes take.
-    const VolumeView snapshot = catalog->take_snapshot(kBranch);
+    const VolumeDataset snapshot = catalog->take_snapshot(kBranch);
     const BranchId clone = catalog->clone_snapshot(snapshot);
     write_range(clone, 0, kBlockCount, 2);
     const std::shared_ptr<const VersionTree> tree = harness->get_version_tree();
@@ -239,7 +239,7 @@ TEST_F(StoreSnapshotTest, CapturedCheckpointHasTheDatasetsThatAreRemovedBeforeIt
     DurableShardState& state = harness->get_durable_state();
     get_store().capture_checkpoint(state.get_last_sequence(),
                                    [&](const CapturedCheckpoint& capture) { checkpoint = capture.checkpoint; });
-    catalog->remove_view({clone});
+    catalog->remove_dataset({clone});
     storage.is_object_store_paused = false;
     ASSERT_TRUE(simulation.run_until([&] { return checkpoint.has_value(); }));
     state.copied_checkpoint = *checkpoint;

@@ -1,12 +1,13 @@
-// Compares the store with a byte array per view, under random records, snapshots, clones, faults and changes of owner.
+// Compares the store with a byte array per dataset, under random records, snapshots, clones, faults and changes of
+// owner.
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include <ranges>
 
 #include "store/manifest.h"
+#include "support/dataset_catalog.h"
 #include "support/test_data.h"
-#include "support/view_catalog.h"
 
 namespace vdarray {
 namespace {
@@ -33,7 +34,7 @@ enum class Action {
     kTakeSnapshot,
     kClone,
     kRollBack,
-    kRemoveView,
+    kRemoveDataset,
     kCheckChanges,
     kTakeOverWithOldCatalog,
 };
@@ -52,7 +53,7 @@ public:
         : simulation_(seed), harness_(simulation_, storage_, settings ? *settings : generate_settings()) {
         harness_.pool_capacity = simulation_.get_random().choose_from({2 * kMiB, 4 * kMiB, kGiB});
         for (VolumeId volume = 1; volume <= kVolumeCount; ++volume)
-            views_[{BranchId{volume}}].family = FamilyId{volume};
+            datasets_[{BranchId{volume}}].family = FamilyId{volume};
     }
 
     void run_step(Action action, uint32_t seed) {
@@ -68,9 +69,9 @@ public:
             case Action::kDropVolume:
                 return discard_volume(select_head(random));
             case Action::kStartRead:
-                return start_read(generate_range(random, select_view(random), kVolumeSize));
+                return start_read(generate_range(random, select_dataset(random), kVolumeSize));
             case Action::kCheckAllocation:
-                return check_changes(generate_range(random, select_view(random), kVolumeSize), std::nullopt);
+                return check_changes(generate_range(random, select_dataset(random), kVolumeSize), std::nullopt);
             case Action::kRequestFlush:
                 return harness_.get_store().request_flush();
             case Action::kAdvanceTime:
@@ -99,15 +100,16 @@ public:
                 return take_snapshot(random);
             case Action::kClone:
             case Action::kRollBack:
-                return add_branch(select_view(random), action == Action::kRollBack);
-            case Action::kRemoveView:
-                if (const VolumeView view = select_view(random); !view.is_head() || list_heads().size() > 1) {
-                    remove_view(view);
+                return add_branch(select_dataset(random), action == Action::kRollBack);
+            case Action::kRemoveDataset:
+                if (const VolumeDataset dataset = select_dataset(random);
+                    !dataset.is_head() || list_heads().size() > 1) {
+                    remove_dataset(dataset);
                 }
                 return;
             case Action::kCheckChanges: {
-                const Range range = generate_range(random, select_view(random), kVolumeSize);
-                return check_changes(range, select_view(random, views_.at(range.view).family));
+                const Range range = generate_range(random, select_dataset(random), kVolumeSize);
+                return check_changes(range, select_dataset(random, datasets_.at(range.dataset).family));
             }
             case Action::kTakeOverWithOldCatalog:
                 return take_over_with_old_catalog(random);
@@ -128,7 +130,7 @@ public:
         if (catalog_.get_last_generation() == 0) {
             for (const BranchId branch : list_heads()) apply_change({Operation::kDropVolume, {{branch}}});
         } else {
-            while (!views_.empty()) remove_view(views_.begin()->first);
+            while (!datasets_.empty()) remove_dataset(datasets_.begin()->first);
         }
         harness_.flush_records();
         RC_ASSERT(simulation_.run_until([this] { return storage_.segments.empty(); }));
@@ -137,7 +139,7 @@ public:
 
 private:
     struct Range {
-        VolumeView view;
+        VolumeDataset dataset;
         uint64_t offset = 0;
         uint64_t length = 0;
     };
@@ -147,7 +149,7 @@ private:
         Buffer payload;
         Generation generation = 0;
     };
-    struct ViewModel {
+    struct DatasetModel {
         Bytes bytes = Bytes(kVolumeSize);
         // Of the last change of each block. 0: none, or one that discarded all of it.
         std::vector<Sequence> block_sequences = std::vector<Sequence>(kVolumeSize / kBlockSize);
@@ -165,33 +167,33 @@ private:
 
     std::vector<BranchId> list_heads() const {
         std::vector<BranchId> branches;
-        for (const auto& [view, model] : views_) {
-            if (view.is_head()) branches.push_back(view.branch);
+        for (const auto& [dataset, model] : datasets_) {
+            if (dataset.is_head()) branches.push_back(dataset.branch);
         }
         return branches;
     }
 
-    VolumeView select_head(SimulationRandom& random) const {
+    VolumeDataset select_head(SimulationRandom& random) const {
         const std::vector<BranchId> branches = list_heads();
         return {branches[random.generate_below(branches.size())]};
     }
 
-    VolumeView select_view(SimulationRandom& random, std::optional<FamilyId> family = std::nullopt) const {
+    VolumeDataset select_dataset(SimulationRandom& random, std::optional<FamilyId> family = std::nullopt) const {
         for (;;) {
-            const auto& [view, model] = *std::next(views_.begin(), random.generate_below(views_.size()));
-            if (!family || model.family == family) return view;
+            const auto& [dataset, model] = *std::next(datasets_.begin(), random.generate_below(datasets_.size()));
+            if (!family || model.family == family) return dataset;
         }
     }
 
-    static Range generate_range(SimulationRandom& random, VolumeView view, uint64_t max_length) {
+    static Range generate_range(SimulationRandom& random, VolumeDataset dataset, uint64_t max_length) {
         const uint64_t unit = random.choose_from({kSectorSize, kBlockSize});
         const uint64_t limit = random.choose_from<uint64_t>({kBlockSize, std::min(16 * kKiB, max_length), max_length});
         const uint64_t length = unit * random.generate_between(1, limit / unit);
-        return {view, unit * random.generate_between(0, (kVolumeSize - length) / unit), length};
+        return {dataset, unit * random.generate_between(0, (kVolumeSize - length) / unit), length};
     }
 
     std::span<uint8_t> get_expected_bytes(const Range& range) {
-        return std::span(views_.at(range.view).bytes).subspan(range.offset, range.length);
+        return std::span(datasets_.at(range.dataset).bytes).subspan(range.offset, range.length);
     }
 
     void write_randomly(SimulationRandom& random) {
@@ -201,25 +203,25 @@ private:
         apply_change({Operation::kWrite, range, payload});
     }
 
-    size_t count_views(FamilyId family) const {
-        return std::ranges::count(views_ | std::views::values, family, &ViewModel::family);
+    size_t count_datasets(FamilyId family) const {
+        return std::ranges::count(datasets_ | std::views::values, family, &DatasetModel::family);
     }
 
-    // A drop would also delete the other views of the family.
-    void discard_volume(VolumeView head) {
-        const bool can_drop = count_views(views_.at(head).family) == 1 && head.branch < kFirstDerivedBranchId;
+    // A drop would also delete the other datasets of the family.
+    void discard_volume(VolumeDataset head) {
+        const bool can_drop = count_datasets(datasets_.at(head).family) == 1 && head.branch < kFirstDerivedBranchId;
         apply_change({can_drop ? Operation::kDropVolume : Operation::kZeroRange, {head, 0, kVolumeSize}});
     }
 
     void apply_change(Change change) {
         const Range range = change.range;
-        harness_.apply_record(change.operation, range.view.branch, range.offset, range.length, change.payload);
+        harness_.apply_record(change.operation, range.dataset.branch, range.offset, range.length, change.payload);
         change.generation = catalog_.get_last_generation();
         changes_.push_back(std::move(change));
-        update_model(views_.at(range.view), changes_.size());
+        update_model(datasets_.at(range.dataset), changes_.size());
     }
 
-    void update_model(ViewModel& model, Sequence sequence) const {
+    void update_model(DatasetModel& model, Sequence sequence) const {
         const Change& change = changes_[sequence - 1];
         const uint64_t begin = change.range.offset;
         const uint64_t end = change.operation == Operation::kDropVolume ? kVolumeSize : begin + change.range.length;
@@ -238,21 +240,21 @@ private:
         std::erase_if(branches, [&](BranchId) { return random.generate_bool(0.4); });
         const Generation generation = catalog_.take_snapshot(branches);
         changes_.push_back({Operation::kMarker});
-        for (const BranchId branch : branches) views_[{branch, generation}] = views_.at({branch});
+        for (const BranchId branch : branches) datasets_[{branch, generation}] = datasets_.at({branch});
     }
 
-    void add_branch(VolumeView origin, bool replaces_head) {
+    void add_branch(VolumeDataset origin, bool replaces_head) {
         if (origin.is_head()) return;
         const BranchId branch = catalog_.clone_snapshot(origin);
         origins_[branch] = origin;
-        views_[{branch}] = views_.at(origin);
-        if (replaces_head) remove_view({origin.branch});
+        datasets_[{branch}] = datasets_.at(origin);
+        if (replaces_head) remove_dataset({origin.branch});
     }
 
-    void remove_view(VolumeView view) {
-        views_.erase(view);
-        catalog_.remove_view(view);
-        changes_.resize(harness_.get_durable_state().get_last_sequence());  // The last view of a family adds a drop.
+    void remove_dataset(VolumeDataset dataset) {
+        datasets_.erase(dataset);
+        catalog_.remove_dataset(dataset);
+        changes_.resize(harness_.get_durable_state().get_last_sequence());  // The last dataset of a family adds a drop.
     }
 
     void take_over_with_old_catalog(SimulationRandom& random) {
@@ -263,13 +265,14 @@ private:
         harness_.set_version_tree(tree);
     }
 
-    ViewModel replay_changes(VolumeView view) const {
-        const auto origin = origins_.find(view.branch);
-        ViewModel model = origin == origins_.end() ? ViewModel{.family = get_first_branch_family(view.branch)}
-                                                   : replay_changes(origin->second);
+    DatasetModel replay_changes(VolumeDataset dataset) const {
+        const auto origin = origins_.find(dataset.branch);
+        DatasetModel model = origin == origins_.end() ? DatasetModel{.family = get_first_branch_family(dataset.branch)}
+                                                      : replay_changes(origin->second);
         for (Sequence sequence = 1; sequence <= changes_.size(); ++sequence) {
             const Change& change = changes_[sequence - 1];
-            if (change.range.view.branch == view.branch && (view.is_head() || change.generation < view.generation)) {
+            if (change.range.dataset.branch == dataset.branch &&
+                (dataset.is_head() || change.generation < dataset.generation)) {
                 update_model(model, sequence);
             }
         }
@@ -284,16 +287,16 @@ private:
         harness_.restore_from_bucket();
         // A restore repeats the deletions that its checkpoint can lack.
         for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
-            if (count_views(FamilyId{volume}) == 0) harness_.apply_record(Operation::kDropVolume, volume, 0, 0);
+            if (count_datasets(FamilyId{volume}) == 0) harness_.apply_record(Operation::kDropVolume, volume, 0, 0);
         }
         const DurableShardState& state = harness_.get_durable_state();
         changes_.resize(state.checkpoint.flushed_sequence);
         changes_.resize(state.get_last_sequence());
-        for (auto entry = views_.begin(); entry != views_.end();) {
-            if (const VolumeView view = (entry++)->first; view.generation > last_complete_generation) {
-                remove_view(view);
+        for (auto entry = datasets_.begin(); entry != datasets_.end();) {
+            if (const VolumeDataset dataset = (entry++)->first; dataset.generation > last_complete_generation) {
+                remove_dataset(dataset);
             } else {
-                views_[view] = replay_changes(view);
+                datasets_[dataset] = replay_changes(dataset);
             }
         }
     }
@@ -311,7 +314,7 @@ private:
                 {kWrite, kWriteBurst, kZeroRange, kRequestFlush, kAdvanceTime, kAdvanceTime, kCrashOwners});
             run_step(action, random.generate_uint64());
             if (catalog_.get_last_generation() > 0 && random.generate_bool(0.4))
-                run_step(random.choose_from({kTakeSnapshot, kClone, kRollBack, kRemoveView}), count);
+                run_step(random.choose_from({kTakeSnapshot, kClone, kRollBack, kRemoveDataset}), count);
         }
         storage_.hidden_segments.clear();
         simulation_.run_for(10s);
@@ -322,11 +325,12 @@ private:
         const auto initial = get_expected_bytes(range);
         size_t& open_count = ++open_read_counts_[harness_.get_durable_state().epoch];
         const TrafficClass traffic_class = changes_.size() % 2 == 0 ? TrafficClass::kLowLatency : TrafficClass::kBulk;
-        reads_.spawn(forward_result(harness_.get_store().read(range.view, range.offset, range.length, traffic_class),
+        reads_.spawn(forward_result(harness_.get_store().read(range.dataset, range.offset, range.length, traffic_class),
                                     [this, &open_count, range, first = changes_.size(),
                                      initial = Bytes(initial.begin(), initial.end())](auto result) {
                                         --open_count;
-                                        if (absl::IsNotFound(result.status()) && !views_.contains(range.view)) return;
+                                        if (absl::IsNotFound(result.status()) && !datasets_.contains(range.dataset))
+                                            return;
                                         if (!result.ok() || !is_snapshot(range, initial, first, *result))
                                             ++wrong_read_count_;
                                     }));
@@ -335,7 +339,7 @@ private:
     bool is_snapshot(const Range& range, Bytes expected, size_t first_change_index, ByteSpan actual) const {
         for (const auto& [operation, changed, payload, generation] : std::span(changes_).subspan(first_change_index)) {
             if (std::ranges::equal(expected, actual)) return true;
-            if (changed.view != range.view) continue;
+            if (changed.dataset != range.dataset) continue;
             const uint64_t length = operation == Operation::kDropVolume ? kVolumeSize : changed.length;
             const uint64_t end = std::min(range.offset + range.length, changed.offset + length);
             for (uint64_t offset = std::max(range.offset, changed.offset); offset < end; ++offset) {
@@ -345,29 +349,29 @@ private:
         return std::ranges::equal(expected, actual);
     }
 
-    bool is_block_zero(VolumeView view, size_t index) {
-        return std::ranges::max(get_expected_bytes({view, index * kBlockSize, kBlockSize})) == 0;
+    bool is_block_zero(VolumeDataset dataset, size_t index) {
+        return std::ranges::max(get_expected_bytes({dataset, index * kBlockSize, kBlockSize})) == 0;
     }
 
-    // Without `base_view`, checks the allocation.
-    void check_changes(Range range, std::optional<VolumeView> base_view) {
+    // Without `base_dataset`, checks the allocation.
+    void check_changes(Range range, std::optional<VolumeDataset> base_dataset) {
         Store& store = harness_.get_store();
-        const std::vector<Sequence>& sequences = views_.at(range.view).block_sequences;
+        const std::vector<Sequence>& sequences = datasets_.at(range.dataset).block_sequences;
         const std::vector<Sequence> base_sequences =
-            base_view ? views_.at(*base_view).block_sequences : std::vector<Sequence>(sequences.size());
+            base_dataset ? datasets_.at(*base_dataset).block_sequences : std::vector<Sequence>(sequences.size());
         while (range.length > 0) {
-            const auto extents =
-                simulation_.run_task(harness_.get_executor(),
-                                     base_view ? store.get_changes(range.view, *base_view, range.offset, range.length)
-                                               : store.get_allocation(range.view, range.offset, range.length));
+            const auto extents = simulation_.run_task(
+                harness_.get_executor(),
+                base_dataset ? store.get_changes(range.dataset, *base_dataset, range.offset, range.length)
+                             : store.get_allocation(range.dataset, range.offset, range.length));
             RC_ASSERT(extents.ok() && !extents->empty());
             for (const AllocationExtent& extent : *extents) {
                 RC_ASSERT(extent.length > 0U && extent.length <= range.length);
                 for (size_t index = range.offset / kBlockSize; index * kBlockSize < range.offset + extent.length;
                      ++index) {
                     // Flush stores no block that partial discards have zeroed.
-                    if (!extent.is_allocated && is_block_zero(range.view, index) &&
-                        (!base_view || is_block_zero(*base_view, index)))
+                    if (!extent.is_allocated && is_block_zero(range.dataset, index) &&
+                        (!base_dataset || is_block_zero(*base_dataset, index)))
                         continue;
                     RC_ASSERT(extent.is_allocated == (sequences[index] != base_sequences[index]));
                 }
@@ -378,8 +382,8 @@ private:
     }
 
     void check_contents() {
-        for (const auto& [view, model] : views_) {
-            const Result<Buffer> bytes = harness_.read_view(view, 0, kVolumeSize);
+        for (const auto& [dataset, model] : datasets_) {
+            const Result<Buffer> bytes = harness_.read_dataset(dataset, 0, kVolumeSize);
             RC_ASSERT(bytes.ok());
             RC_ASSERT(std::ranges::equal(*bytes, model.bytes));
         }
@@ -388,10 +392,10 @@ private:
     Simulation simulation_;
     FakeSegmentStorage storage_{simulation_.get_random()};
     StoreHarness harness_;
-    ViewCatalog catalog_{harness_, kVolumeCount};
+    DatasetCatalog catalog_{harness_, kVolumeCount};
     std::vector<std::shared_ptr<const VersionTree>> old_trees_{harness_.get_version_tree()};
-    std::map<VolumeView, ViewModel> views_;
-    std::map<BranchId, VolumeView> origins_;
+    std::map<VolumeDataset, DatasetModel> datasets_;
+    std::map<BranchId, VolumeDataset> origins_;
     std::vector<Change> changes_;  // Element `index` has sequence `index + 1`.
     size_t wrong_read_count_ = 0;
     std::map<Epoch, size_t> open_read_counts_;
@@ -431,7 +435,7 @@ RC_GTEST_PROP(StoreProperty, MatchesModelWithSnapshots, (uint64_t seed)) {
     const auto snapshot_action = rc::gen::weightedElement<Action>({{6, Action::kTakeSnapshot},
                                                                    {3, Action::kClone},
                                                                    {3, Action::kRollBack},
-                                                                   {12, Action::kRemoveView},
+                                                                   {12, Action::kRemoveDataset},
                                                                    {6, Action::kCheckChanges},
                                                                    {1, Action::kTakeOverWithOldCatalog}});
     check_random_steps(seed, rc::gen::weightedOneOf<Action>({{2, generate_basic_action()}, {1, snapshot_action}}));

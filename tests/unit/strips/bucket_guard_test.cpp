@@ -13,9 +13,9 @@ class BucketGuardTest : public testing::Test {
 protected:
     BucketGuardTest() {
         bucket.latency = {.minimum = 100ms, .maximum = 100ms};
-        bucket.objects[get_token_key(kArrayId, 0)] = Buffer::copy_from(encode_bucket_token({.serial_number = 5}));
+        bucket.objects[get_beacon_key(kArrayId, 0)] = Buffer::copy_from(encode_bucket_beacon({.serial_number = 5}));
         guard.set_verdict(true);
-        guard.set_expected_token({kArrayId, 0, 5});
+        guard.set_expected_beacon({kArrayId, 0, 5});
     }
 
     static std::string get_strip_key(ShardId shard) { return format_object_key({kArrayId, 0, shard}); }
@@ -29,7 +29,7 @@ protected:
     const Runtime runtime = guard.protect_runtime(simulation.get_runtime());
 };
 
-TEST_F(BucketGuardTest, ConsecutiveStripsWaitForOneReadOfTheToken) {
+TEST_F(BucketGuardTest, ConsecutiveStripsWaitForOneReadOfTheBeacon) {
     ASSERT_EQ(put_object(get_strip_key(0)), Status());
     const Instant start_time = runtime.executor.get_time();
     ASSERT_EQ(put_object(get_strip_key(1)), Status());

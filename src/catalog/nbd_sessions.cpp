@@ -1,0 +1,80 @@
+#include "catalog/nbd_sessions.h"
+
+#include <algorithm>
+
+namespace vdarray {
+
+std::string make_session_key(std::string_view volume_name, std::optional<VolumeId> id) {
+    return id ? fmt::format("{}?id={}", volume_name, *id) : std::string(volume_name);
+}
+
+std::string_view get_session_volume_name(std::string_view key) { return key.substr(0, key.find('?')); }
+
+bool is_same_session(const NbdSession& left, const NbdSession& right) {
+    return left.address == right.address && left.volume == right.volume &&
+           left.catalog_version == right.catalog_version;
+}
+
+bool is_session_outdated(const Catalog& catalog, std::string_view key, const NbdSession& session) {
+    const HostAccess access = catalog.resolve_host_access({.address = session.address, .name_hint = session.host_name});
+    const Volume* volume = catalog.find_volume(session.volume);
+    return volume == nullptr || volume->name != get_session_volume_name(key) || volume->branch != session.branch ||
+           !access.is_volume_visible_since(session.volume, session.catalog_version);
+}
+
+Status check_no_outdated_session(const Catalog& catalog, const std::string& key, const NbdSession& session) {
+    const auto entry = catalog.nbd_sessions.find(key);
+    if (entry == catalog.nbd_sessions.end()) return {};
+    const auto host = catalog.hosts.find(session.host_name);
+    for (const NbdSession& other : entry->second) {
+        // The host can have been removed, and added again with another name or other addresses.
+        const bool has_same_host =
+            host != catalog.hosts.end() &&
+            (other.host_name == session.host_name || std::ranges::count(host->second.addresses, other.address) > 0);
+        if ((!has_same_host && other.address != session.address) || !is_session_outdated(catalog, key, other)) continue;
+        const std::string_view volume_name = get_session_volume_name(key);
+        return make_error(StatusCode::kFailedPrecondition,
+                          "a client at {} opened {} {} and may be reconnecting; stop it and run "
+                          "`vdarray host clear-sessions {} {}`{}",
+                          other.address,
+                          other.volume != session.volume   ? "an earlier volume named"
+                          : other.branch != session.branch ? "the contents before a rollback of"
+                                                           : "an earlier grant of",
+                          volume_name, other.host_name.empty() ? other.address : other.host_name, volume_name,
+                          key == volume_name ? ", or open " + make_session_key(volume_name, session.volume) : "");
+    }
+    return {};
+}
+
+NbdSession add_session_connection(Catalog& catalog, const std::string& key, const NbdSession& session,
+                                  ControllerIndex controller, Epoch view) {
+    std::vector<NbdSession>& sessions = catalog.nbd_sessions[key];
+    auto stored = std::ranges::find_if(sessions, [&](const NbdSession& other) {
+        return other.address == session.address && other.volume == session.volume &&
+               is_session_outdated(catalog, key, other) == is_session_outdated(catalog, key, session);
+    });
+    if (stored == sessions.end()) stored = sessions.insert(stored, session);
+    ++stored->connection_counts[controller];
+    stored->view_counters[controller] = std::max(stored->view_counters[controller], view.get_counter());
+    return *stored;
+}
+
+void remove_session_connection(Catalog& catalog, const std::string& key, const NbdSession& session,
+                               ControllerIndex controller) {
+    for (NbdSession& stored : catalog.nbd_sessions[key]) {
+        if (is_same_session(stored, session)) --stored.connection_counts[controller];
+    }
+    erase_sessions(catalog, key, [](const NbdSession& stored) { return stored.count_connections() == 0; });
+}
+
+void erase_sessions(Catalog& catalog, const std::string& key, absl::FunctionRef<bool(const NbdSession&)> is_selected) {
+    std::vector<NbdSession>& sessions = catalog.nbd_sessions[key];
+    std::erase_if(sessions, is_selected);
+    if (sessions.empty()) catalog.nbd_sessions.erase(key);
+}
+
+void erase_id_sessions(Catalog& catalog, const Volume& volume) {
+    catalog.nbd_sessions.erase(make_session_key(volume.name, volume.id));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,43 @@
+// Quotas and reservations of volumes and volume groups. See journal/quotas-and-reservations.md.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "catalog/catalog.h"
+
+namespace vdarray {
+
+// Returns VolumeUsage::used_bytes.
+using UsedBytesGetter = absl::FunctionRef<uint64_t(const Volume&)>;
+
+struct SpaceLimitChanges {
+    void apply_to(SpaceLimits& limits) const;
+
+    std::optional<uint64_t> quota_bytes;
+    std::optional<uint64_t> reserved_bytes;
+};
+
+struct VolumeGroupSpace {
+    std::vector<VolumeId> volumes;
+    SpaceLimits limits;
+    uint64_t used_bytes = 0;
+};
+
+// The volumes whose writes are refused. Both lists are ascending, and no volume is in both.
+struct FullVolumes {
+    std::vector<VolumeId> at_quota;
+    std::vector<VolumeId> without_reservation;  // The remaining space is reserved for others.
+};
+
+bool has_space_limits(const Catalog& catalog);
+// Returns the volume groups that have members or limits. Deleted volumes do not count.
+std::map<std::string, VolumeGroupSpace> summarize_volume_groups(const Catalog& catalog, UsedBytesGetter get_used_bytes);
+FullVolumes find_full_volumes(const Catalog& catalog, uint64_t capacity_bytes, UsedBytesGetter get_used_bytes);
+
+Status validate_space_limits(const SpaceLimits& limits);
+Status change_volume_group(Catalog& catalog, const std::string& name, const SpaceLimitChanges& changes);
+// Succeeds if the pool has room for the used space and all reservations, or if `catalog` needs no more than `previous`.
+Status check_reservations(const Catalog& catalog, const Catalog& previous, uint64_t capacity_bytes,
+                          UsedBytesGetter get_used_bytes);
+
+}  // namespace vdarray

@@ -1,0 +1,87 @@
+#include "restore/restorable_datasets.h"
+
+#include <algorithm>
+
+#include "catalog/snapshot_edits.h"
+#include "catalog/volume_deletion.h"
+#include "store/manifest.h"
+#include "store/version_tree.h"
+
+namespace vdarray {
+namespace {
+
+void finish_deletions(Catalog& catalog) {
+    remove_volumes(catalog, list_removable_volumes(catalog));
+    remove_snapshot_members(catalog, list_deleted_snapshot_members(catalog));
+}
+
+std::map<VolumeId, Volume> collect_volumes(const Catalog& catalog) {
+    std::map<VolumeId, Volume> volumes = catalog.volumes;
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) volumes[deleted.volume.id] = deleted.volume;
+    return volumes;
+}
+
+bool is_head_freed(const Catalog& catalog, const Checkpoint& checkpoint, BranchId branch) {
+    if (checkpoint.catalog_version <= catalog.version || !checkpoint.retained_heads ||
+        !checkpoint.retained_heads->is_head_omitted(branch))
+        return false;
+    // A rollback replaces a head with a snapshot.
+    return std::ranges::none_of(checkpoint.retained_snapshots.list_snapshots(), [&](VolumeDataset snapshot) {
+        return snapshot.branch == branch && snapshot.generation >= catalog.branches.next_generation;
+    });
+}
+
+// A clone of a snapshot that is later than its shard's checkpoint has its source's contents there. Returns such clones,
+// unless no earlier volume has those contents, as after a purge of the source.
+std::set<VolumeId> find_redundant_clones(const Catalog& catalog, std::span<const Generation> shard_generations) {
+    const std::shared_ptr<const VersionTree> tree = make_version_tree(catalog);
+    std::set<BranchId> restored_branches;
+    std::map<VolumeId, BranchId> late_clone_branches;
+    for (const auto& [id, volume] : collect_volumes(catalog)) {
+        const Generation generation = shard_generations[volume.shard];
+        const BranchId branch = tree->make_filter(volume.get_dataset())->find_visible_branch(generation);
+        if (volume.origin_generation > generation) {
+            late_clone_branches[id] = branch;
+        } else {
+            restored_branches.insert(branch);
+        }
+    }
+    std::set<VolumeId> ids;
+    for (const auto& [id, branch] : late_clone_branches) {
+        if (restored_branches.contains(branch)) ids.insert(id);
+    }
+    return ids;
+}
+
+}  // namespace
+
+OmittedDatasets remove_unrestorable_datasets(Catalog& catalog, std::span<const Checkpoint> checkpoints) {
+    finish_deletions(catalog);
+    std::vector<Generation> shard_generations(checkpoints.size());
+    std::ranges::transform(checkpoints, shard_generations.begin(), get_checkpoint_generation);
+    const std::map<VolumeId, Volume> volumes = collect_volumes(catalog);
+    OmittedDatasets omitted;
+    edit_snapshots(catalog, [&](Snapshot& snapshot) {
+        const auto is_restorable = [&](const SnapshotMember& member) {
+            const ShardId shard = volumes.at(member.volume).shard;
+            return snapshot.generation <= shard_generations[shard] &&
+                   !checkpoints[shard].retained_snapshots.is_snapshot_omitted({member.branch, snapshot.generation});
+        };
+        if (snapshot.is_active() && std::ranges::all_of(snapshot.members, is_restorable)) return;
+        if (snapshot.is_active()) omitted.snapshot_names.push_back(snapshot.name);
+        revoke_snapshots(catalog, [&](const Volume& granted) { return granted.generation == snapshot.generation; });
+        snapshot.members.clear();
+    });
+    const std::set<VolumeId> redundant_clones = find_redundant_clones(catalog, shard_generations);
+    for (const auto& [id, volume] : volumes) {
+        const bool is_freed = is_head_freed(catalog, checkpoints[volume.shard], volume.get_dataset().branch);
+        if (volume.is_deleting || (!is_freed && !redundant_clones.contains(id))) continue;
+        if (is_freed) omitted.freed_volume_names.push_back(volume.name);
+        omitted.volume_names.push_back(volume.name);
+        purge_volume(catalog, id);
+    }
+    finish_deletions(catalog);
+    return omitted;
+}
+
+}  // namespace vdarray
