@@ -149,6 +149,7 @@ Task<std::vector<SegmentId>> SegmentDeleter::try_deletion(std::vector<SegmentId>
     const auto held_ids =
         std::ranges::partition(ids, [this](const SegmentId& id) { return !log_.is_segment_held(id); });
     for (const SegmentId& id : held_ids) deleting_segments_.erase(id);
+    jobs_.get_metrics().deleted_segments.Increment(held_ids.size());
     ids.erase(held_ids.begin(), held_ids.end());
     const auto retained_ids =
         std::ranges::partition(ids, [this](const SegmentId& id) { return !log_.is_segment_retained(id); });

@@ -86,13 +86,14 @@ def test_hold_commands_report_errors(cluster):
     cluster.set_bucket_denials([])
     wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
     assert "exists" in cluster.get_cli_error("array", "hold", "hold-0")
+    (manifest_path,) = list_objects(cluster, f"{array_id}/holds/")
     for index in range(1, 16):
         cluster.run_cli("array", "hold", f"hold-{index}")
     assert "limit" in cluster.get_cli_error("array", "hold", "hold-16")
     assert "hold-15" in cluster.run_cli("status").stdout
 
     cluster.stop()
-    list_objects(cluster, f"{array_id}/holds/")[0].unlink()
+    manifest_path.unlink()
     cluster.start().wait_for_status(lambda status: "hold hold-0" in get_problem_text(status), "the loss is reported")
     cluster.run_cli("array", "release", "hold-0")
     cluster.wait_until_healthy()
@@ -116,15 +117,23 @@ def test_status_names_the_volumes_of_a_hold_that_has_lost_a_strip(make_cluster):
     cluster.wait_until_healthy()
 
 
+def create_hold_and_remove_its_strips(cluster, array_id):
+    cluster.run_cli("array", "hold", "nightly")
+    held_strips = list_strip_names(cluster, array_id)
+    discard_volumes(cluster)
+    wait_until_collected(cluster, held_strips)
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/strips/"):
+        if path.name.replace("+", "-") in held_strips:
+            path.unlink()
+
+
 def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill(make_cluster):
     cluster, _, _ = start_filled_cluster(make_cluster)
     cluster.run_cli("array", "hold", "drill")
     array_id = run_restore(replace_nodes(cluster), "--hold", "drill", "--drill")["array_id"]
     cluster.start().wait_until_healthy()
-    cluster.run_cli("array", "hold", "nightly")
-    cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/holds/*/0000/"):
-        path.unlink()
+    create_hold_and_remove_its_strips(cluster, array_id)
     status = cluster.start().wait_for_status(lambda status: "lost objects of hold" in get_problem_text(status),
                                              "the loss is reported")
     (action,) = [problem["action"] for problem in status["problems"] if "lost objects" in problem["description"]]
@@ -139,10 +148,7 @@ def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill_from_anothe
     cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
     array_id = run_restore(cluster, "--hold", "drill", "--drill")["array_id"]
     cluster.start().wait_until_healthy()
-    cluster.run_cli("array", "hold", "nightly")
-    cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/holds/*/0000/"):
-        path.unlink()
+    create_hold_and_remove_its_strips(cluster, array_id)
     status = cluster.start().wait_for_status(lambda status: "lost objects of hold" in get_problem_text(status),
                                              "the loss is reported")
     (action,) = [problem["action"] for problem in status["problems"] if "lost objects" in problem["description"]]
@@ -281,11 +287,12 @@ def test_a_pending_hold_is_taken_again_after_a_restart(make_cluster):
 
 
 def test_a_hold_has_no_object_until_every_shard_has_flushed(make_cluster):
-    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
     shard = cluster.list_volumes()[VOLUMES[0]]["shard"]
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/strips/{drive:04x}/{shard:04x}/"}
                                 for drive in range(len(DRIVES))])
-    contents = write_volumes(cluster)
+    contents[VOLUMES[0]] = os.urandom(DATA_SIZE)
+    cluster.write_volume(VOLUMES[0], contents[VOLUMES[0]])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
     assert not list_objects(cluster, f"{array_id}/holds/")
     cluster.set_bucket_denials([])

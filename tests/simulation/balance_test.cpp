@@ -83,17 +83,14 @@ TEST(BalanceTest, MultipathLoadChangesControllerAndFaultsDuringTheMoveAreHarmles
     check_moves(configure_multipath_balancing, have_different_owners);
 }
 
-// A move would restart the shard's part of the hold, which here waits for the upload of its root.
+// A move would restart the hold, which here waits for the upload of its manifest.
 void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated) {
     const auto schedule = [&](Scenario& scenario) {
         RunContext& context = scenario.context;
         scenario.expect_recovery();
         auto& denials = context.simulation.get_bucket().faults.denials;
-        for (const ShardId shard : {0, 4}) {
-            const std::string key = format_root_copy_key({scenario.array_id, /*hold_id=*/1, shard});
-            denials.push_back(
-                {.operation = ObjectOperation::kPut, .prefix = key.substr(0, key.rfind('/')), .is_silent = true});
-        }
+        denials = {
+            {.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(scenario.array_id), .is_silent = true}};
         TaskScope hold(context.client.executor);
         hold.spawn(scenario.admin.create_hold("backup"));
         context.wait_for(200ms);

@@ -85,10 +85,10 @@ void lose_objects_of_running_flush(Script& script, BucketDamage& damage) {
     damage.replace_objects(std::move(objects));
     damage.expect_repair();  // No manifest has the segment yet.
     bucket.faults.denials.clear();
-    const std::string end_key = get_key_after_prefix(get_shard_roots_prefix(script.scenario.array_id, kNoHold, 0));
-    const auto get_newest_root_key = [&] { return std::prev(bucket.objects.lower_bound(end_key))->first; };
-    const std::string previous_key = get_newest_root_key();
-    EXPECT_TRUE(script.context.wait_until([&] { return get_newest_root_key() != previous_key; }, 10s));
+    const std::string end_key = get_key_after_prefix(get_restore_points_prefix(script.scenario.array_id));
+    const auto get_newest_manifest_key = [&] { return std::prev(bucket.objects.lower_bound(end_key))->first; };
+    const std::string previous_key = get_newest_manifest_key();
+    EXPECT_TRUE(script.context.wait_until([&] { return get_newest_manifest_key() != previous_key; }, 10s));
 }
 
 TEST(BucketDamageTest, ObjectsLostDuringTheirFlushAreRepairedAfterItsCommit) {

@@ -61,6 +61,7 @@ TEST(CloneTokenTest, DeletionOfTheAdvisedPrefixesRemovesTheRootCopiesOfAClone) {
         const std::string advice = run_clone_during_a_pause(script, /*has_every_drive=*/true);
         const size_t deleted_count =
             std::erase_if(script.context.simulation.get_bucket().objects, [&](const auto& object) {
+                if (parse_restore_point_key(object.first)) return advice.find(object.first) != std::string::npos;
                 const std::optional<RootCopyKey> key = parse_root_copy_key(object.first);
                 return key &&
                        advice.find(get_shard_roots_prefix(key->array_id, kNoHold, key->shard)) != std::string::npos;

@@ -20,8 +20,6 @@ void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool 
     Scenario& scenario = script.scenario;
     RunContext& context = script.context;
     SimulatedBucket& bucket = context.simulation.get_bucket();
-    RecordedConnection* connection = script.connect(0);
-    script.write(connection);
     if (delays_manifest) {
         bucket.faults.denials = {{.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(scenario.array_id)}};
     } else {
@@ -29,6 +27,8 @@ void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool 
                                   .prefix = get_shard_prefix(scenario.array_id, /*drive=*/0, /*shard=*/1)}};
         script.write(script.connect(1, /*shard=*/1));
     }
+    RecordedConnection* connection = script.connect(0);
+    script.write(connection);
     const Instant hold_time(context.get_time());
     TaskScope hold(context.client.executor);
     hold.spawn(scenario.admin.create_hold("backup"));

@@ -99,7 +99,7 @@ void expect_space_after_deletion_and_restore(Scenario& scenario) {
         if (key.find(fmt::format("/roots/{:04x}/", kCatalogShard)) != std::string::npos) old_objects[key] = object;
     }
     objects = std::move(old_objects);
-    restore_from_bucket(scenario, {});
+    restore_from_bucket(scenario, {.source = {.uses_newest_shards = true}});
     scenario.expect_within("free space", kCleanUpTimeout, [&]() -> std::string {
         const std::optional<ArrayStatus> status = scenario.get_status(0);
         if (!status || status->shards.empty() || !std::ranges::all_of(status->shards, &ShardStatus::is_settled))
