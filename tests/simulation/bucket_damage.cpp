@@ -73,6 +73,15 @@ void BucketDamage::expect_repair() {
             return object.first.find(catalog_path) != std::string::npos;
         };
         if (std::ranges::none_of(bucket_.objects, is_catalog)) return "the catalog has no root copy";
+        const std::string prefix = get_restore_points_prefix(scenario_.array_id);
+        if (bucket_.objects.lower_bound(prefix) == bucket_.objects.lower_bound(get_key_after_prefix(prefix)))
+            return "the bucket has no restore point";
+        // Only the next restore point repairs the loss of a strip that is no longer live.
+        for (const auto& [name, data] : lost_objects_) {
+            const std::optional<StripKey> key = parse_object_key(name);
+            if (key && !bucket_.objects.contains(name) && scenario_.live_data_monitor.is_in_newest_restore_point(*key))
+                return "the newest restore point lacks " + name;
+        }
         const auto names = scenario_.context.try_run_task(scenario_.live_data_monitor.list_missing_copies(), 1s);
         for (const std::string& name : names.value()) {
             if (lost_objects_.contains(name) || name.ends_with('/')) return name + " is absent";

@@ -14,7 +14,7 @@ void expect_no_violation(const std::function<void(Script&)>& steps) {
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed=" << seed;
 }
 
-// Shard 0 takes the hold, and collects its held segments, while shard 1 cannot flush.
+// Shard 0 takes the hold, and collects its held segments, while shard 1 cannot list its strips.
 // With `delays_manifest`, every shard takes and audits it, and the upload of its manifest fails instead.
 void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool delays_manifest = false) {
     Scenario& scenario = script.scenario;
@@ -23,9 +23,8 @@ void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool 
     if (delays_manifest) {
         bucket.faults.denials = {{.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(scenario.array_id)}};
     } else {
-        bucket.faults.denials = {{.operation = ObjectOperation::kPut,
+        bucket.faults.denials = {{.operation = ObjectOperation::kList,
                                   .prefix = get_shard_prefix(scenario.array_id, /*drive=*/0, /*shard=*/1)}};
-        script.write(script.connect(1, /*shard=*/1));
     }
     RecordedConnection* connection = script.connect(0);
     script.write(connection);
@@ -47,7 +46,8 @@ void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool 
         script.wait_for(200ms);
     }
     ASSERT_TRUE(std::ranges::none_of(held_keys, is_live));
-    for (const StripKey& key : held_keys) ASSERT_EQ(bucket.objects.erase(format_object_key(key)), 1);
+    for (const StripKey& key : held_keys)
+        ASSERT_EQ(bucket.objects.erase(format_object_key(key)), 1) << format_object_key(key);
     if (delays_manifest) script.wait_for(15s);  // The periodic audit is not yet due.
     bucket.faults.denials.clear();
     if (crashes_controller) script.crash_controller(0);

@@ -136,6 +136,12 @@ Task<> LiveDataMonitor::record_restore_point(RestorePointManifest manifest) {
     }
 }
 
+bool LiveDataMonitor::is_in_newest_restore_point(const StripKey& key) const {
+    const auto point = newest_restore_points_.find(key.array_id);
+    return point != newest_restore_points_.end() &&
+           point->second.second.contains({key.array_id, key.shard, key.segment});
+}
+
 void LiveDataMonitor::check_retention(const SegmentName& segment) {
     const auto& [array_id, shard, id] = segment;
     const auto& [key, segments] = newest_restore_points_[array_id];

@@ -25,6 +25,7 @@ public:
     bool may_be_live(const StripKey& key) const {
         return !first_removals_.contains({key.array_id, key.shard, key.segment});
     }
+    bool is_in_newest_restore_point(const StripKey& key) const;
     // The uploaded strips that may be live.
     std::vector<StripKey> list_undeleted_strips() const;
     // Returns the names of the absent objects and files of live strips, and of the shards without a root copy.

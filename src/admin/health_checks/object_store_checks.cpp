@@ -7,7 +7,7 @@
 namespace vdarray {
 namespace {
 
-// Beyond store.flush_age, for the flush itself and the copy of the root.
+// Beyond store.flush_age, for the flush itself and the upload of the manifest.
 constexpr Duration kRestorePointMargin = 15s;
 
 struct NodeAccess {
@@ -94,9 +94,7 @@ void check_restore_point(HealthAssessment& assessment) {
     report.is_restore_point_known = has_known_age(assessment.status.catalog_shard) &&
                                     !assessment.status.shards.empty() &&
                                     std::ranges::all_of(assessment.status.shards, has_known_age);
-    report.is_restore_point_stale =
-        report.restore_point_age > assessment.config.store.flush_age + kRestorePointMargin ||
-        assessment.status.catalog_shard.restore_point_age > kRestorePointMargin;
+    report.is_restore_point_stale = report.restore_point_age > assessment.config.store.flush_age + kRestorePointMargin;
     if (!report.is_restore_point_stale) return;
     assessment.add_problem(
         Health::kDegraded,

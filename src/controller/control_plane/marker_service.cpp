@@ -96,7 +96,8 @@ Task<bool> MarkerService::complete_manifest(CollectedRestorePoint& point) const 
         root.checkpoint.restore_point_ms = manifest.time_ms;
         point.is_partial |= report.is_partial;
     }
-    co_await log.get_backup().wait_until_copied();
+    if (manifest.key.hold_id == kNoHold || log.get_root().unconfirmed_restart)
+        co_await log.get_backup().wait_until_copied();
     co_return true;
 }
 

@@ -115,8 +115,9 @@ Task<> ShardMarkers::list_segments(Marker& marker, CapturedCheckpoint capture) c
 
 Task<> ShardMarkers::collect_checkpoint(HoldId hold_id, Marker& marker) const {
     while (!marker.root) co_await marker.captured.wait();
-    // This keeps the root copies at least as new as any manifest, and waits until a forced restart is confirmed.
-    co_await options_.log.get_backup().wait_until_copied();
+    // The root copies stay at least as new as the restore point. None is made until a forced restart is confirmed.
+    if (hold_id == kNoHold || options_.log.get_root().unconfirmed_restart)
+        co_await options_.log.get_backup().wait_until_copied();
     Result<bool> is_partial = false;
     if (hold_id == kNoHold) {
         co_await options_.log.record_reported_checkpoint({marker.id, marker.max_segment_id});

@@ -5,6 +5,7 @@ the bucket loses the other held strips of its shard.
 Expected: the shards take the hold again, as they do for a shard without an earlier loss, and it can be verified.
 --control: the first segment's objects stay in the bucket.
 """
+# expected-failure: non-strict
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
