@@ -7,7 +7,7 @@
 namespace vdarray {
 namespace {
 
-// Beyond store.flush_age, for the flush itself and the copy of the root.
+// Beyond store.flush_age, for the flush itself and the upload of the manifest.
 constexpr Duration kRestorePointMargin = 15s;
 
 struct NodeAccess {

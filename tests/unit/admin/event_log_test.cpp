@@ -220,7 +220,8 @@ TEST_F(EventLogTest, SearchNamesMissingAndCorruptBatchesAndAnOutage) {
     record_large_changes(20);
     SimulatedBucket::Objects& objects = simulation.get_bucket().objects;
     objects.erase("0000000000000001/events/0000000000000001");
-    objects.at("0000000000000001/events/0000000000000002").data()[100] ^= 1;
+    Buffer& object = objects.at("0000000000000001/events/0000000000000002");
+    for (const size_t half_offset : {size_t{0}, object.size() / 2}) object.data()[half_offset + 100] ^= 1;
     EXPECT_THAT(search_log().errors, ElementsAre(HasSubstr("2 is corrupt"), HasSubstr("1 is missing")));
     restart_controller();
     simulation.get_bucket().faults.is_unreachable = true;
