@@ -1,7 +1,8 @@
-// Restore points under hung or denied requests, and with long flush ages.
+// Restore points under takeovers, hung or denied requests, and with long flush ages.
 #include <gtest/gtest.h>
 
 #include "admin/health.h"
+#include "simulation/restore_checks.h"
 #include "simulation/restore_point_schedules.h"
 
 namespace vdarray {
@@ -40,6 +41,68 @@ void expect_recent_manifests_during_writes(Script& script) {
         script.wait_for(100ms);
         ASSERT_LE(get_manifest_age(script), kMaxAge);
     }
+}
+
+// Returns once the bucket has a manifest that it lacked at the call.
+void wait_for_new_manifest(Script& script) {
+    const RestorePointKey last_key = list_restore_points(script.scenario).back();
+    const auto has_new_manifest = [&] { return list_restore_points(script.scenario).back() != last_key; };
+    for (int count = 0; count < 1000 && !has_new_manifest(); ++count) script.wait_for(10ms);
+    ASSERT_TRUE(has_new_manifest());
+}
+
+// Each run equals the first one until its fault, so the faults cover every step of one marker's barrier.
+void sweep_marker(const std::function<Script::FaultId(Script&)>& inject_fault) {
+    Duration marker_time{};
+    const auto run_with_dependent_writes = [](const std::function<void(Script&)>& steps) {
+        const auto run_and_restore = [&](Script& script) {
+            script.injector.impair_controller_links(1, {.delay = 300us});
+            TaskScope writes(script.context.client.executor);
+            writes.spawn(run_dependent_writes(script.scenario));
+            wait_for_new_manifest(script);
+            steps(script);
+            writes.cancel_all();
+            script.scenario.array.crash_all(CrashMode::kKill);
+            script.injector.heal_all();
+            expect_restore(script.scenario, /*is_flushed=*/false);
+        };
+        expect_no_violation(run_and_restore, /*flush_age=*/100ms);
+    };
+    run_with_dependent_writes([&](Script& script) {
+        wait_for_new_manifest(script);
+        marker_time = script.context.get_time() - get_manifest_age(script);
+    });
+    for (Duration offset = -1ms; offset < 3ms; offset += 250us) {
+        SCOPED_TRACE(offset / 1us);
+        run_with_dependent_writes([&](Script& script) {
+            script.wait_for(marker_time + offset - script.context.get_time());
+            script.injector.heal_after(inject_fault(script), 1s);
+            wait_for_new_manifest(script);
+        });
+    }
+}
+
+class MarkerFaultTest : public testing::TestWithParam<ControllerIndex> {};
+INSTANTIATE_TEST_SUITE_P(Controllers, MarkerFaultTest, testing::Values(0, 1));
+
+TEST_P(MarkerFaultTest, RestoreHasOneInstantAfterACrash) {
+    sweep_marker([](Script& script) { return script.crash_controller(GetParam()); });
+}
+
+TEST_P(MarkerFaultTest, RestoreHasOneInstantAfterAPauseWithAFrozenClock) {
+    sweep_marker([](Script& script) { return script.injector.pause_controller(GetParam(), ClockMode::kFrozen); });
+}
+
+TEST_P(MarkerFaultTest, RestoreHasOneInstantAfterAShortStallOfTheControlThread) {
+    sweep_marker([](Script& script) {
+        const Script::FaultId pause = script.injector.pause_controller_thread(GetParam(), /*thread=*/0);
+        script.injector.heal_after(pause, 20ms);
+        return pause;
+    });
+}
+
+TEST_P(MarkerFaultTest, RestoreHasOneInstantAfterADrain) {
+    sweep_marker([](Script& script) { return script.injector.drain_controller(GetParam()); });
 }
 
 TEST(RestorePointFaultTest, OneHungRequestDoesNotExceedTheAgeLimit) {
