@@ -320,13 +320,14 @@ void revive_kept_volumes(Catalog& catalog, HoldId id) {
     }
     std::set<std::string> names;
     std::vector<Volume*> duplicates;
-    for (auto& [volume_id, volume] : catalog.volumes) {
-        if (std::ranges::count(volume.pending_hold_ids, id) > 0) {
-            volume.is_deleting = false;
-            volume.pending_hold_ids.clear();
+    for (const bool is_revived : {true, false}) {
+        for (auto& [volume_id, volume] : catalog.volumes) {
+            if ((std::ranges::count(volume.pending_hold_ids, id) > 0) != is_revived) continue;
+            if (is_revived) volume.is_deleting = false;
+            if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
         }
-        if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
     }
+    for (auto& [volume_id, volume] : catalog.volumes) volume.pending_hold_ids.clear();
     for (Volume* volume : duplicates) {
         const std::string name = volume->name;
         for (uint64_t number = volume->id; !names.insert(volume->name).second; ++number) {
