@@ -116,6 +116,9 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
     if (!point.hold && source.selected.earlier_manifests.empty() &&
         std::ranges::count_if(source.states.valid, is_manifest) > 1)
         advice += "--newest-complete selects the newest restore point that lacks no data, however old.\n";
+    // The drives repair only live strips, and a restore point can need others.
+    if (!point.hold && point.instant_ms && !source.root_copies.empty())
+        advice += "--newest-shards selects each shard's newest state, which can be complete but is not one instant.\n";
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks data of these volumes: {}\n{}Put the missing objects back, or add "
                       "--accept-data-loss, after which reads of the lost ranges fail.",

@@ -3,7 +3,7 @@
 Trigger: the array replaces the object under ARRAY/roots/ that holds its catalog every 30 s, so it can vanish during the
 copy of docs/recovery.md; here rclone excludes ARRAY/roots/. The hold is complete, and its catalog has the addresses.
 
-Expected: the restore is a drill. Actual: the new array has the NVMe identifiers of the running source.
+Expected: --replace-source is refused. Actual: the new array has the NVMe identifiers of the running source.
 --control copies every object.
 """
 from restore_support import IS_CONTROL, MIB, Array, copy_bucket, print_result, qualified_names, run_main

@@ -27,7 +27,7 @@ def detect_fault():
         return False
     copy_bucket(production, backup, "--low-level-retries=1")
     assert backup.list_keys() == keys, "rclone copied objects despite the denial"
-    result = backup.verify_bucket("--quick", "--hold", hold_name)
+    result = backup.verify_bucket("--quick", "--hold", qualified_names[hold_name])
     print_result(f"array verify --bucket-only --quick --hold {hold_name}", result)
     return result.returncode == 0
 

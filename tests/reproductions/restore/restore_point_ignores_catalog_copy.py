@@ -4,10 +4,12 @@ Trigger: one PUT of the catalog's root copy gets no reply; the bucket serves eve
 object_store.request_timeout, `ledger` is resized and written beyond its old end, and `orders` is deleted, created again
 and written. The shards flush and copy their roots. Then every node is lost.
 Expected: each volume has its write, or its printed restore point precedes that write, or the restore is refused.
---control: the PUT is answered.
+--control: the PUT is answered. --newest-shards is passed to the restore.
 """
+# variants: --newest-shards
 import datetime
 import json
+import sys
 import time
 
 from restore_support import Array, IS_CONTROL, MIB, print_result, run_main
@@ -36,7 +38,8 @@ def detect_fault():
 
     array.kill_all_nodes()
     array.start_blank_drives()
-    result = array.restore_array("--newest-shards", "--json", check=False)
+    options = ["--newest-shards"] if "--newest-shards" in sys.argv else []
+    result = array.restore_array(*options, "--json", check=False)
     if result.returncode != 0:
         print_result("array restore", result)
         return False

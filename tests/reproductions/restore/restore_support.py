@@ -158,7 +158,9 @@ class Array:
         return run_binary("array", "restore", "--config", self.config_path, *mode, *options, check=check)
 
     def verify_bucket(self, *options):
-        return run_binary("array", "verify", "--bucket-only", "--config", self.config_path, *options, check=False)
+        result = run_binary("array", "verify", "--bucket-only", "--config", self.config_path, *options, check=False)
+        assert "could verify an earlier hold" not in result.stderr, f"options={options} lacks a qualified hold name"
+        return result
 
     def send_bucket_request(self, method, target, body=b""):
         port = self.get_node("object-store")["s3_port"]
