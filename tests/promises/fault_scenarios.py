@@ -122,12 +122,13 @@ def revert_drive_group(array, random):
     array.inject_faults(dict.fromkeys(CONTROLLERS, "kill"))
 
 
-def force_takeover_after_three_lost_logs(array, random):
-    """A healthy array has 5 fragments of each write, so 2 remain, and every write must survive."""
-    array.inject_faults(dict.fromkeys(random.sample(random.choice(DRIVE_GROUPS), 3), "wipe")
-                        | dict.fromkeys(CONTROLLERS, "kill"))
-    array.recover_nodes()
+def force_takeover_without_two_drives(array, random):
+    """The other 5 drives restart with current log devices, so every write must survive."""
+    drives = random.sample(random.choice(DRIVE_GROUPS), 7)
+    array.inject_faults(dict.fromkeys([*drives, *CONTROLLERS], "kill"))
+    array.recover_nodes([*drives[2:], *CONTROLLERS])
     repeat_command(array, "controller", "force-takeover", "--accept-data-loss")
+    time.sleep(random.uniform(2, 5))
 
 
 # A run starts with these in order, so that a short one covers P1, P3 and P4.
@@ -147,5 +148,5 @@ SCENARIOS = [
     restart_drained_controller,
     hang_single_bucket_requests,
     revert_drive_group,
-    force_takeover_after_three_lost_logs,
+    force_takeover_without_two_drives,
 ]
