@@ -112,9 +112,10 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
             fmt::join(source_ids, ", "));
     }
     advice += describe_holds(source);
-    const auto is_manifest = [](const StoredState& state) { return state.point_id.has_value(); };
-    if (!point.hold && source.selected.earlier_manifests.empty() &&
-        std::ranges::count_if(source.states.valid, is_manifest) > 1)
+    size_t manifest_count = 0;
+    for (const StoredState& state : source.states.valid)
+        manifest_count += state.point_id.has_value() + state.earlier_keys.size();
+    if (!point.hold && source.selected.earlier_manifests.empty() && manifest_count > 1)
         advice += "--newest-complete selects the newest restore point that lacks no data, however old.\n";
     // The drives repair only live strips, and a restore point can need others.
     if (!point.hold && point.instant_ms && !source.root_copies.empty())

@@ -21,7 +21,7 @@ struct SelectedState {
     std::optional<StoredState> catalog_state;
     // The manifest or hold that provides the shards' roots, unless their root copies are later.
     std::optional<StoredState> base_state;
-    std::vector<StoredState> earlier_manifests;  // Oldest first. See ArraySelection::skips_incomplete_points.
+    std::vector<RestorePointKey> earlier_manifests;  // Oldest first. See ArraySelection::skips_incomplete_points.
     // The catalog of each bucket's newest descendant of `catalog_state`, oldest first. For keys and revoked tokens.
     std::vector<Catalog> later_catalogs;
     std::optional<Hold> hold;

@@ -475,6 +475,19 @@ Task<Result<std::vector<InspectedShard>>> inspect_shards(InspectionContext conte
     co_return shards;
 }
 
+// Returns true if one of the earlier manifests is readable. The newest of those then replaces the selected one.
+Task<Result<bool>> select_predecessor(Runtime bucket, SelectedState& selected) {
+    while (!selected.earlier_manifests.empty()) {
+        const Result<StoredState> state = co_await read_stored_state(bucket, selected.earlier_manifests.back());
+        selected.earlier_manifests.pop_back();
+        if (absl::IsNotFound(state.status()) || absl::IsDataLoss(state.status())) continue;
+        CO_RETURN_IF_ERROR(state.status());
+        selected.catalog_state = selected.base_state = *state;
+        co_return true;
+    }
+    co_return false;
+}
+
 // Returns true if the array has uploaded a descendant of the selected manifest, which then replaces it.
 Task<Result<bool>> select_successor(Runtime bucket, SelectedState& selected) {
     if (!selected.follows_new_points) co_return false;
@@ -567,10 +580,10 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;
         if (lacks_data && !selected.earlier_manifests.empty()) {
-            if (!newest_incomplete_point) newest_incomplete_point = *std::move(point);
-            selected.catalog_state = selected.base_state = selected.earlier_manifests.back();
-            selected.earlier_manifests.pop_back();
-            continue;
+            if (!newest_incomplete_point) newest_incomplete_point = *point;
+            const Result<bool> has_predecessor = co_await select_predecessor(bucket, selected);
+            CO_RETURN_IF_ERROR(has_predecessor.status());
+            if (*has_predecessor) continue;
         }
         if (lacks_data && newest_incomplete_point) co_return *std::move(newest_incomplete_point);
         const Result<bool> has_successor = co_await select_successor(bucket, selected);

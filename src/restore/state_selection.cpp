@@ -267,9 +267,12 @@ private:
             result.follows_new_points = false;
             result.corrupt_keys.clear();
             for (const StoredState* state : filter_states(list_states_in(copy), is_manifest)) {
-                if (state->get_version() < newest->get_version()) result.earlier_manifests.push_back(*state);
+                std::ranges::copy(state->earlier_keys, std::back_inserter(result.earlier_manifests));
+                if (state->get_version() == newest->get_version()) continue;
+                result.earlier_manifests.push_back(
+                    {array_id_, state->hold_id, *state->point_id, state->get_timeline_id()});
             }
-            std::ranges::sort(result.earlier_manifests, {}, &StoredState::get_version);
+            std::ranges::sort(result.earlier_manifests, {}, &RestorePointKey::id);
         }
         return selected;
     }

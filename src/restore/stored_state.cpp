@@ -28,12 +28,16 @@ Task<Result<std::vector<RootCopyKey>>> list_catalog_copies(Runtime runtime, std:
     co_return keys;
 }
 
-bool is_superseded(const RootCopyKey& key, const StoredState& later) {
+// Returns true if `later` supersedes the object of `key`.
+bool try_to_skip_object(const RootCopyKey& key, const StoredState& later) {
     return key.hold_id == later.hold_id && key.epoch == later.catalog_root.epoch;
 }
 
-// The later manifest can lack data.
-bool is_superseded(const RestorePointKey& /*key*/, const StoredState& /*later*/) { return false; }
+bool try_to_skip_object(const RestorePointKey& key, StoredState& later) {
+    if (key.hold_id != later.hold_id || key.timeline_id != later.get_timeline_id()) return false;
+    later.earlier_keys.push_back(key);  // The later manifest can lack data.
+    return true;
+}
 
 CorruptObject make_corrupt_object(const RootCopyKey& key) {
     return {format_root_copy_key(key), key.epoch, key.revision};
@@ -55,7 +59,7 @@ Task<Status> add_states(Runtime runtime, std::string prefix, StoredStates& state
         CO_RETURN_IF_ERROR(keys.status());
         bool is_listing_current = true;
         for (const auto& key : std::views::reverse(*keys)) {
-            if (states.valid.size() > valid_count && is_superseded(key, states.valid.back())) continue;
+            if (states.valid.size() > valid_count && try_to_skip_object(key, states.valid.back())) continue;
             Result<StoredState> state = co_await read_stored_state(runtime, key);
             if (absl::IsNotFound(state.status())) {
                 is_listing_current = false;

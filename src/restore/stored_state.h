@@ -17,6 +17,7 @@ struct StoredState {
     // Only a manifest has these.
     std::optional<RestorePointId> point_id;
     std::vector<Root> shard_roots;
+    std::vector<RestorePointKey> earlier_keys;  // Of the manifests of its timeline that were listed but not read.
 
     bool has_timelines() const { return !catalog_root.history.timelines.empty(); }
     // Before format version 4, each view counts as a timeline whose id is its epoch, and whose parent is unknown.
@@ -42,7 +43,8 @@ struct StoredStates {
 };
 
 Task<Result<StoredState>> read_stored_state(Runtime runtime, RestorePointKey key);
-// Omits a root copy if a valid one with the same prefix and epoch has a higher revision.
+// Omits a root copy if a valid one with the same prefix and epoch has a higher revision, and a manifest if a valid one
+// with the same prefix and timeline has a higher id. A copy of the bucket without deletions can have millions of both.
 Task<Result<StoredStates>> read_stored_states(Runtime runtime, ArrayId array_id);
 
 }  // namespace vdarray

@@ -209,6 +209,30 @@ TEST_F(TimelineTest, EarlierManifestReplacesAnIncompleteOneOnlyOnRequest) {
     EXPECT_EQ(inspect_bucket({.skips_incomplete_points = true}).value().shards[0].root.checkpoint.flushed_sequence, 2);
 }
 
+// A replica that receives no deletions gains 19,000 manifests per day.
+TEST_F(TimelineTest, OnlyTheNeededManifestsOfAReplicaAreRead) {
+    SimulatedBucket::Objects replica;
+    const std::string prefix = get_restore_points_prefix(array_id);
+    for (int count = 1; count <= 30; ++count) {
+        write_volume("v0");
+        context.wait_for(5s);
+        for (const auto& object : bucket.objects) {
+            if (count < 30 || object.first.starts_with(prefix)) replica.insert(object);
+        }
+    }
+    stop_all_nodes();
+    bucket.objects = replica;
+    size_t read_count = 0;
+    bucket.on_request = [&](std::string_view method, const std::string& key) {
+        read_count += method == "GET" && parse_restore_point_key(key);
+    };
+    EXPECT_EQ(inspect_bucket().value().shards[0].root.checkpoint.flushed_sequence, 30);
+    EXPECT_LE(std::exchange(read_count, 0), 2);
+    expect_sequence({.skips_incomplete_points = true}, 29);
+    EXPECT_LE(read_count, 5);
+    bucket.on_request = nullptr;
+}
+
 TEST_F(TimelineTest, OnlyAManifestIsReportedAsOneInstant) {
     write_volume("v0");
     create_hold();
