@@ -47,7 +47,7 @@ public:
         std::set<std::string> required_snapshots = workload_.list_snapshots();
         // With a later root copy in the bucket, only a restore would be possible.
         auto& denials = context_.simulation.get_bucket().faults.denials;
-        for (ShardId index = 0; index <= context_.config.array.shard_count; ++index) {
+        for (uint32_t index = 0; index <= context_.config.array.shard_count; ++index) {
             const ShardId shard = index < context_.config.array.shard_count ? index : kCatalogShard;
             if (context_.get_drive_group(shard) != drive_group) continue;
             denials.push_back({.operation = ObjectOperation::kPut,
