@@ -45,8 +45,9 @@ std::vector<VolumeDataset> RetainedSnapshots::list_snapshots() const {
 }
 
 bool RetainedHeads::is_head_omitted(BranchId branch) const {
-    return branch < kFirstDerivedBranchId ? std::ranges::binary_search(omitted_first_branches, branch)
-                                          : !std::ranges::binary_search(derived_branches, branch);
+    return branch < kFirstDerivedBranchId
+               ? std::ranges::binary_search(omitted_first_branches, branch)
+               : branch < branch_limit && !std::ranges::binary_search(derived_branches, branch);
 }
 
 }  // namespace vdarray

@@ -24,13 +24,13 @@ struct RetainedSnapshots {
 };
 
 struct RetainedHeads {
-    // `branch` is that of a volume in a catalog that is not later than the checkpoint's.
     bool is_head_omitted(BranchId branch) const;
 
     std::vector<BranchId> derived_branches;        // Ascending.
     std::vector<BranchId> omitted_first_branches;  // Ascending. Of the families that have other datasets.
+    BranchId branch_limit = kNoBranch;             // Nothing is known about the branches from this id on.
 
-    VDARRAY_TAGGED_FIELDS(derived_branches, omitted_first_branches)
+    VDARRAY_TAGGED_FIELDS(derived_branches, omitted_first_branches, branch_limit)
 };
 
 }  // namespace vdarray

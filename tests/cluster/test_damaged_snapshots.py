@@ -31,8 +31,8 @@ def force_copied_log_devices(cluster, names):
     cluster.run_cli("controller", "force-takeover", "--accept-data-loss")
 
 
-def assert_snapshot_damaged(cluster, name):
-    cluster.wait_for_status(lambda status: name in str(status["problems"]), f"status names {name}")
+def assert_export_damaged(cluster, name):
+    cluster.wait_for_status(lambda status: name in status["redundancy"]["unreadable_volumes"], f"{name} is named")
     with pytest.raises(nbd.Error, match="Input/output error"):
         cluster.read_volume(name, MIB)
 
@@ -56,16 +56,18 @@ def test_snapshot_of_lost_writes_stays_damaged_until_it_is_deleted(make_cluster)
     volume = create_volume_on_second_drive_group(cluster)
     whole_data = write_and_snapshot(cluster, volume, "whole")
     copy_log_devices(cluster, DRIVES[7:])
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(OBJECT_STORE)  # A later root copy would rule out a forced takeover.
     write_and_snapshot(cluster, volume, "lost")
-    cluster.run_cli("array", "hold", "later")
     force_copied_log_devices(cluster, DRIVES[7:])
-    assert_snapshot_damaged(cluster, f"{volume}@lost")
+    cluster.start_node(OBJECT_STORE)
+    assert_export_damaged(cluster, f"{volume}@lost")
 
     # The repeated marker is first in the log, and then flushed.
     cluster.write_volume(volume, os.urandom(MIB))
     for hold_name in ["first", "second"]:
         cluster.stop()
-        assert_snapshot_damaged(cluster.start(), f"{volume}@lost")
+        assert_export_damaged(cluster.start(), f"{volume}@lost")
         cluster.run_cli("array", "hold", hold_name, check=False)
     new_data = write_and_snapshot(cluster, volume, "new")
     assert cluster.read_volume(f"{volume}@new", MIB) == new_data
@@ -74,12 +76,19 @@ def test_snapshot_of_lost_writes_stays_damaged_until_it_is_deleted(make_cluster)
     cluster.wait_until_healthy()
 
 
-def test_deleted_snapshot_that_an_older_catalog_lists_is_damaged(make_cluster):
+def test_deleted_snapshot_and_clone_that_an_older_catalog_lists_are_damaged(make_cluster):
     cluster = make_cluster().start(SETTINGS)
     volume = create_volume_on_second_drive_group(cluster)
     whole_data = write_and_snapshot(cluster, volume, "whole")
     write_and_snapshot(cluster, volume, "deleted")
+    cluster.run_cli("volume", "clone", f"{volume}@whole", "purged")
+    head_data = os.urandom(MIB)
+    cluster.run_cli("volume", "clone", f"{volume}@whole", "rolled-back")
+    cluster.run_cli("snapshot", "create", "start", "rolled-back")
+    cluster.write_volume("rolled-back", head_data)
     copy_log_devices(cluster, DRIVES[:7])
+    cluster.run_cli("volume", "delete", "purged", "--purge")
+    cluster.run_cli("volume", "rollback", "rolled-back@start")
     cluster.run_cli("snapshot", "delete", f"{volume}@deleted")
     # The first hold copies the catalog, after which the shard learns of the deletion.
     for hold_name in ["first", "second"]:
@@ -87,7 +96,9 @@ def test_deleted_snapshot_that_an_older_catalog_lists_is_damaged(make_cluster):
         cluster.run_cli("array", "hold", hold_name)
     cluster.kill_nodes(OBJECT_STORE)  # Its later copy of the catalog would rule out a forced takeover.
     force_copied_log_devices(cluster, DRIVES[:7])
-    assert_snapshot_damaged(cluster, f"{volume}@deleted")
+    assert_export_damaged(cluster, f"{volume}@deleted")
+    assert_export_damaged(cluster, "purged")
+    assert cluster.read_volume("rolled-back", MIB) == head_data
     assert cluster.read_volume(f"{volume}@whole", MIB) == whole_data
 
 

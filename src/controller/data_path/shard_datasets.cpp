@@ -37,14 +37,24 @@ ShardDatasets::ShardDatasets(const Root& root, const Catalog& catalog)
         if (!snapshot.is_pending() && snapshot.generation > flushed_generation)
             unmarked_generations_.insert(snapshot.generation);
     }
+    const std::optional<RetainedHeads>& heads = root.checkpoint.retained_heads;
+    const VersionTree& tree = *catalog.version_tree;
+    for (const VolumeDataset dataset : list_datasets(tree, list_families(catalog, shard_))) {
+        if (dataset.is_head() && heads && heads->is_head_omitted(dataset.branch)) damaged_heads_.insert(dataset.branch);
+    }
+    if (damaged_heads_.empty()) return;
+    // The undo snapshot of a lost rollback has the blocks of the head that it replaced.
+    for (const VolumeDataset snapshot : retained_.list_snapshots()) {
+        if (tree.find_dataset(snapshot) == nullptr) damaged_heads_.erase(snapshot.branch);
+    }
 }
 
-const std::vector<VolumeDataset>& ShardDatasets::list_damaged_snapshots(const Catalog& catalog) const {
+const std::vector<VolumeDataset>& ShardDatasets::list_damaged_datasets(const Catalog& catalog) const {
     if (std::exchange(listed_tree_, catalog.version_tree).lock() != catalog.version_tree) {
-        damaged_snapshots_ = list_datasets(*catalog.version_tree, list_families(catalog, shard_));
-        std::erase_if(damaged_snapshots_, [this](VolumeDataset dataset) { return !is_snapshot_damaged(dataset); });
+        damaged_datasets_ = list_datasets(*catalog.version_tree, list_families(catalog, shard_));
+        std::erase_if(damaged_datasets_, [this](VolumeDataset dataset) { return !is_dataset_damaged(dataset); });
     }
-    return damaged_snapshots_;
+    return damaged_datasets_;
 }
 
 void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size) {
@@ -53,16 +63,18 @@ void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& c
     // An earlier owner can have had a later catalog.
     std::vector<VolumeDataset> snapshots = retained_.list_snapshots();
     std::erase_if(snapshots, [&](VolumeDataset dataset) { return tree.can_resolve_dataset(dataset); });
-    RetainedHeads heads;
+    RetainedHeads heads{.branch_limit = catalog.branches.next_branch_id};
     for (const VolumeDataset dataset : list_datasets(tree, families)) {
-        if (!dataset.is_head() && !is_snapshot_damaged(dataset)) snapshots.push_back(dataset);
+        if (is_dataset_damaged(dataset)) continue;
+        if (!dataset.is_head()) snapshots.push_back(dataset);
         if (dataset.is_head() && dataset.branch >= kFirstDerivedBranchId)
             heads.derived_branches.push_back(dataset.branch);
     }
     std::ranges::sort(heads.derived_branches);
     for (const FamilyId family : families) {
         const BranchId branch = get_first_branch(family);
-        if (tree.find_dataset({branch}) == nullptr) heads.omitted_first_branches.push_back(branch);
+        if (tree.find_dataset({branch}) == nullptr || damaged_heads_.contains(branch))
+            heads.omitted_first_branches.push_back(branch);
     }
     if (const size_t size = encode(heads).size(); size <= max_size / 2) {
         checkpoint.retained_heads = std::move(heads);

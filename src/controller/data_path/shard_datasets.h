@@ -1,4 +1,4 @@
-// Compares the catalog's snapshots with what one shard has of them. See docs/recovery.md.
+// Compares the catalog's datasets with what one shard has of them. See docs/recovery.md.
 #pragma once
 
 #include <set>
@@ -9,7 +9,7 @@
 namespace vdarray {
 
 // After a forced takeover, a snapshot is damaged if the log has lost its marker, or if the catalog predates its
-// deletion.
+// deletion. So is a volume whose branch the shard no longer retains.
 class ShardDatasets {
 public:
     ShardDatasets(const Root& root, const Catalog& catalog);
@@ -17,11 +17,11 @@ public:
     // Call for each Operation::kMarker of the recovered log, before the other methods.
     void record_recovered_marker(Generation generation) { unmarked_generations_.erase(generation); }
 
-    bool is_snapshot_damaged(VolumeDataset dataset) const {
-        return !dataset.is_head() &&
-               (unmarked_generations_.contains(dataset.generation) || retained_.is_snapshot_omitted(dataset));
+    bool is_dataset_damaged(VolumeDataset dataset) const {
+        if (dataset.is_head()) return damaged_heads_.contains(dataset.branch);
+        return unmarked_generations_.contains(dataset.generation) || retained_.is_snapshot_omitted(dataset);
     }
-    const std::vector<VolumeDataset>& list_damaged_snapshots(const Catalog& catalog) const;
+    const std::vector<VolumeDataset>& list_damaged_datasets(const Catalog& catalog) const;
     // Sets the retained datasets of `checkpoint`, in about `max_size` bytes at most.
     void describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size);
 
@@ -29,8 +29,9 @@ private:
     const ShardId shard_;
     RetainedSnapshots retained_;
     std::set<Generation> unmarked_generations_;  // Includes those of snapshots without a member in this shard.
+    std::set<BranchId> damaged_heads_;
     mutable std::weak_ptr<const VersionTree> listed_tree_;
-    mutable std::vector<VolumeDataset> damaged_snapshots_;  // Of `listed_tree_`.
+    mutable std::vector<VolumeDataset> damaged_datasets_;  // Of `listed_tree_`.
 };
 
 }  // namespace vdarray

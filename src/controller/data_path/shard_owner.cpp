@@ -370,7 +370,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     }
     // The store has awaited the recovered markers.
     if (result.status == IoStatus::kOk && !is_replaying_headers_ &&
-        (datasets_.is_snapshot_damaged(dataset) || datasets_.is_snapshot_damaged(request.base_dataset)))
+        (datasets_.is_dataset_damaged(dataset) || datasets_.is_dataset_damaged(request.base_dataset)))
         result = {.status = IoStatus::kDataLoss};
     if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
         co_await confirmation;
@@ -508,9 +508,13 @@ ShardStatus ShardOwner::get_status() const {
     store.redundancy.root_revision = log_.get_root().revision;
     store.redundancy.copied_root_revision = log_.get_copied_revision();
     if (!is_replaying_headers_) {
-        const std::vector<VolumeDataset>& damaged = datasets_.list_damaged_snapshots(*catalog_);
-        std::copy_n(damaged.begin(), std::min(damaged.size(), ShardRedundancy::kMaxReportedSnapshotCount),
-                    std::back_inserter(store.redundancy.unreadable_snapshots));
+        for (const VolumeDataset dataset : datasets_.list_damaged_datasets(*catalog_)) {
+            if (dataset.is_head()) {
+                store.redundancy.unreadable_volumes.push_back(get_version_tree().find_dataset(dataset)->volume);
+            } else if (store.redundancy.unreadable_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount) {
+                store.redundancy.unreadable_snapshots.push_back(dataset);
+            }
+        }
     }
     // A verification waits for a retry of the failed reads, unless that is stuck.
     constexpr Duration kReadRetryTimeout = 20s;
