@@ -205,7 +205,7 @@ def test_a_volume_can_be_deleted_while_a_hold_reads_its_objects(make_cluster):
     strip_names = {name for name in list_strip_names(cluster, array_id) if int(name.split("-")[3], 16) == shard}
     cluster.set_bucket_denials([{"operations": ["GET"], "prefix": f"{array_id}/strips/0", "effect": "hang"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     assert VOLUMES[0] not in cluster.list_volumes()
     cluster.set_bucket_denials([])
     wait_until_holds_are_active(cluster)

@@ -15,7 +15,7 @@ def detect_fault():
     array.run_cli("array", "hold", "nightly")
     owner = array.get_status()["shards"][3]["owner"]
     held_keys = [key for key in array.list_keys() if "/strips/" in key]
-    array.run_cli("volume", "delete", "ledger", "--force")
+    array.run_cli("volume", "delete", "ledger", "--force", "--purge")
     time.sleep(8)
 
     def damage_hold():

@@ -77,12 +77,12 @@ def detect_fault():
     array.start_controllers()
     time.sleep(3)
     print(array.describe_status())
-    array.run_cli("volume", "delete", "ledger", "--force")
+    array.run_cli("volume", "delete", "ledger", "--force", "--purge")
     array.create_volumes("new-ledger")
     contents = array.fill_volumes(VOLUME_SIZE, ["new-ledger"])
     array.wait_until_restorable()
     assert not array.find_read_failures(contents)
-    array.run_cli("volume", "delete", "new-ledger", "--force")
+    array.run_cli("volume", "delete", "new-ledger", "--force", "--purge")
     try:
         array.wait_for_status(
             lambda status: status["capacity"]["used_bytes"] < VOLUME_SIZE / 2, "space is reclaimed", 75
