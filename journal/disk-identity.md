@@ -9,7 +9,7 @@ watermark or a bucket token. Each source lags, so each fix left a smaller window
 
 The superblock stores a hash of the disk's identity. On a mismatch the drive takes a new log id, so every existing rule treats it as a lost device,
 and reports the former id with each fence. A takeover that needs such devices waits for `force-takeover`. With 3 copies in drive group 0 no token is
-written, so no node is verified, and none changes the bucket. The wait of up to 35 s, which depended on changed addresses and the clock, is deleted.
+written, so no node is verified, and none changes the bucket.
 
 | Option | Result |
 |---|---|
@@ -27,6 +27,10 @@ The comparisons with other evidence stay. They cover a disk that is reverted in 
 
 The first version stored the writer's durable position in the mapped file. That position advances after the replies of a write, so the file was one write
 behind, and `test_old_log_files_are_refused_until_the_current_ones_return[overwritten]` saw the old logs accepted.
+
+The first version also deleted the [wait of up to 35 s](clone-that-starts-at-once.md) as redundant, and the fork tests gave their copies new disk ids.
+A fork whose disks keep their ids, or have none, was then accepted if it started before the original's next beacon, although 0.5 refused it. The wait is
+back, and those tests keep the ids.
 
 ## Limits
 

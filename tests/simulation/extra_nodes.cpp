@@ -77,7 +77,7 @@ ExtraNode start_extra_controller(Scenario& scenario, ControllerIndex index, cons
 
 ExtraNode start_extra_drive(Scenario& scenario, size_t index, bool is_fork, const ConfigEdit& edit) {
     SimulatedDrive& drive = add_node(scenario, scenario.array.extra_drives, &Config::drives, index, edit);
-    drive.device.disk_id = scenario.array.drives[index].device.disk_id + index % 2;  // Some copies are undetectable.
+    drive.device.disk_id = scenario.array.drives[index].device.disk_id + (index % 4 == 3);  // Most are undetectable.
     if (is_fork) drive.device.contents = scenario.array.drives[index].device.contents;
     return start_node(scenario, drive);
 }

@@ -129,7 +129,7 @@ TEST(ForkBeaconTest, ForkOfAStoppedArrayIsRefused) {
     EXPECT_FALSE(is_fork_accepted);
 }
 
-// With the same disk ids, only the beacons can refuse the fork.
+// Another endpoint name skips the wait for a change of the catalog, so only the beacons can refuse the fork.
 std::optional<std::string> start_fork_after_delay(Duration upload_delay, Duration start_delay) {
     return find_violation([=](Script& script) {
         Duration& beacon_upload_delay = script.context.simulation.get_bucket().beacon_upload_delay;
@@ -162,7 +162,7 @@ TEST(ForkBeaconTest, ForkIsRefusedDuringTheFirstSlowBeaconUpload) {
             script.wait_for(2s);
         };
         script.wait_for(16s);  // The copy then just follows a change of the catalog.
-        start_a_fork_after(script, delay_uploads, /*renames_endpoint=*/true);
+        start_a_fork_after(script, delay_uploads, /*renames_endpoint=*/true, DiskIds::kNew);
     };
     EXPECT_EQ(find_violation(steps), std::nullopt);
 }

@@ -493,11 +493,12 @@ TEST(OldLogTest, ForkIsRefusedHoweverSoonItStarts) {
 // To its fork, a paused array looks stopped.
 TEST(OldLogTest, ForkOfAPausedArrayIsRefused) {
     const auto steps = [](Script& script) {
-        start_a_fork_after(script, [&] {
+        const auto pause_controllers = [&] {
             for (ControllerIndex index = 0; index < kControllerCount; ++index) {
                 script.injector.heal_after(script.injector.pause_controller(index, ClockMode::kRunning), 45s);
             }
-        });
+        };
+        start_a_fork_after(script, pause_controllers, /*renames_endpoint=*/false, DiskIds::kNew);
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
@@ -526,7 +527,9 @@ TEST(OldLogTest, ForkOfARunningArrayIsRefusedByItsBeacons) {
 }
 
 TEST(OldLogTest, ForkThatStartsBeforeTheNextBeaconsIsRefused) {
-    const auto steps = [](Script& script) { start_a_fork_after(script, [] {}, /*renames_endpoint=*/true); };
+    const auto steps = [](Script& script) {
+        start_a_fork_after(script, [] {}, /*renames_endpoint=*/true, DiskIds::kNew);
+    };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
 }
 

@@ -20,7 +20,7 @@ void overwrite_the_source_of_a_drill_without_a_hold(Script& script);
 void run_and_discard_a_fork_of_the_drives(Script& script);
 // Copies the log devices, runs `steps`, and starts a fork on the copies. It must change no root copy.
 void start_a_fork_after(Script& script, const std::function<void()>& steps, bool renames_endpoint = false,
-                        DiskIds disk_ids = DiskIds::kNew);
+                        DiskIds disk_ids = DiskIds::kSame);
 // The fork is accepted, and stays idle. Neither array must delete a strip of the other.
 void resume_a_paused_array_beside_its_fork(Script& script, bool has_fork_takeover);
 void start_a_fork_of_an_idle_array(Script& script);

@@ -18,6 +18,8 @@ constexpr Duration kForkListingInterval = 5s;
 // ForkDetector needs less, unless its requests fail.
 constexpr Duration kBeaconWatchTimeout = 7s;
 constexpr size_t kMaxLostLogCount = kDriveGroupSize - kFenceQuorum;
+// Within this time after a catalog root, a running array has copied a later one to the bucket.
+constexpr std::chrono::milliseconds kForkDetectionPeriod = 35s;
 
 std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_group) {
     std::vector<ShardId> shards;
@@ -177,14 +179,41 @@ Task<> RestartVerifier::list_copies(Check& check) {
 
 Task<> RestartVerifier::run_comparisons(Check& check) {
     Backoff backoff(options_.runtime.random, options_.config.array.heartbeat_interval, kMaxRetryDelay);
+    bool has_waited_for_original = false;
     while (refusal_.empty()) {
         Future<> input_change = input_changed_.wait();
         const Findings findings = co_await compare_group(check);
         check.verdict = make_verdict(check, findings);
+        if (check.verdict.status.ok() && !is_forced(check) && findings.fork_detection_delay > 0s &&
+            !std::exchange(has_waited_for_original, true)) {
+            check.verdict = {make_error(
+                StatusCode::kUnavailable,
+                "the drives have new addresses and may be a fork; waiting {} s for a sign of the original array",
+                findings.fork_detection_delay / 1s + 1)};
+            co_await sleep_for(findings.fork_detection_delay);
+            check.newest_copies.clear();
+            restart_listing(check);
+            continue;
+        }
         verdict_changed_.notify_all();
         if (check.verdict.status.ok() && !check.verdict.is_forced) break;
         co_await await_with_timeout(std::move(input_change), backoff.get_next_delay());
     }
+}
+
+// A new fork is still current, and its disks can have the original's ids. On the original's network, its drives need
+// other addresses.
+Duration RestartVerifier::compute_fork_detection_delay(const Topology& topology, const Root& catalog_root) const {
+    size_t moved_count = 0;
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
+        const NodeIdentity* process = options_.drives.find_process(drive);
+        moved_count += process != nullptr && process->address != format_node_address(topology.drives[drive]);
+    }
+    // The mutation needs a fork that is accepted.
+    if (moved_count < kWriteQuorum || !is_rule_enabled(Rule::kReportForeignRootCopy)) return 0s;
+    const uint64_t now_ms = options_.runtime.executor.get_unix_time_ms();
+    const std::chrono::milliseconds age(now_ms - std::min(now_ms, catalog_root.catalog_change_time_ms));
+    return kForkDetectionPeriod - std::min(age, kForkDetectionPeriod);
 }
 
 // No evidence shows that a copy is current, or that its original has stopped for good.
@@ -275,6 +304,9 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     });
     co_await compare_with_evidence(check, shards, evidence, stored, findings);
     co_await compare_other_groups(check, copies, topology, findings);
+    const Root* catalog_root = shards.contains(kCatalogShard) ? find_highest_root(shards.at(kCatalogShard)) : nullptr;
+    if (catalog_root != nullptr && is_location_known)
+        findings.fork_detection_delay = compute_fork_detection_delay(topology, *catalog_root);
     co_return findings;
 }
 

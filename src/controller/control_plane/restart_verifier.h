@@ -71,6 +71,7 @@ private:
         std::string missing_data;  // Describes a committed root or record that the drives lack.
         bool has_bucket_answered = false;
         bool have_other_groups_answered = false;
+        Duration fork_detection_delay{};
         bool has_peer_refused = false;
         Status catalog_error;
     };
@@ -93,6 +94,7 @@ private:
     Task<> compare_other_groups(Check& check, std::map<ShardId, RootCopyKey> copies, const Topology& topology,
                                 Findings& findings);
     Task<Result<CatalogSnapshot>> read_catalog(const RestartQuery& query) const;
+    Duration compute_fork_detection_delay(const Topology& topology, const Root& catalog_root) const;
     void refuse_copies(const RestartQuery& query, RestartVerdict& verdict) const;
     RestartVerdict make_verdict(const Check& check, const Findings& findings) const;
     bool is_forced(const Check& check) const;
