@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import CONTROLLERS, DRIVES, run_command
+from harness import CONTROLLERS, DRIVES, OBJECT_STORE, run_command, wait_until
 from recovery import list_objects
 
 OLD_DATA, NEW_DATA = b"a" * 4096, b"b" * 4096
@@ -27,8 +27,13 @@ def test_copied_directory_changes_no_object_until_the_operator_accepts_it(cluste
     original_directory = cluster.directory.rename(cluster.scratch_directory / "original")
     run_command("cp", "-a", original_directory, cluster.directory)
     modification_times = read_modification_times(cluster)
+    log_sizes = {name: len(cluster.read_log(name)) for name in CONTROLLERS + DRIVES}
 
     expect_refusal(cluster)
+    wait_until(lambda: all("not yet been verified" in cluster.read_log(name)[log_sizes[name]:] for name in log_sizes),
+               "every node has refused its own probes of the bucket")
+    status = cluster.get_status()
+    assert not status["object_store"]["is_unavailable"] and "bucket" not in str(status["problems"])
     assert modification_times and read_modification_times(cluster) == modification_times
 
     cluster.run_cli("controller", "force-takeover", "--accept-data-loss")
@@ -44,6 +49,7 @@ def test_old_log_files_are_refused_until_the_current_ones_return(make_cluster, k
     cluster.write_volume("ledger", OLD_DATA)
     log_paths = [Path(cluster.get_node(name)["log_path"]) for name in DRIVES]
     with cluster.open_volume("ledger") as handle:
+        cluster.kill_nodes(OBJECT_STORE)  # A later root copy would also reveal the old files.
         for path in log_paths:
             shutil.copyfile(path, path.with_name("old"))
         handle.pwrite(NEW_DATA, 0)

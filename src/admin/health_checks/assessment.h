@@ -22,6 +22,10 @@ struct HealthAssessment {
     std::vector<const ShardStatus*> list_drive_group_shards(size_t drive_group) const;
     // The slots of the drive group that only the peer of `controller` reaches.
     uint8_t get_cut_slots(size_t controller, size_t drive_group) const;
+    // The nodes then neither verify nor probe the bucket, because that would change it.
+    bool are_catalog_logs_copies() const {
+        return !status.catalog_shard.problem.empty() && status.catalog_shard.outage.needs_copied_logs;
+    }
 };
 
 // The end of a description that names volumes, or nothing if `names` is empty.

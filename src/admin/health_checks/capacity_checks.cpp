@@ -46,6 +46,20 @@ void check_space_limits(HealthAssessment& assessment) {
                 "Free space, add drives, or lower a reservation with `vdarray volume limit`.");
 }
 
+// The session of a client that was killed outlasts its volume or snapshot, and only an operator can remove it.
+void check_session_count(HealthAssessment& assessment) {
+    constexpr size_t kMaxExcessCount = 1000;
+    const Catalog& catalog = *assessment.status.catalog;
+    const size_t export_name_count = 2 * (catalog.volumes.size() + catalog.snapshots.get_member_count());
+    if (catalog.nbd_sessions.size() <= export_name_count + kMaxExcessCount) return;
+    assessment.add_problem(
+        Health::kHealthy,
+        fmt::format(
+            "over {} outdated NBD sessions use space in the catalog, which refuses new sessions when it is full",
+            kMaxExcessCount),
+        "List them with `vdarray host sessions`, and run `vdarray host clear-sessions` for clients that have stopped.");
+}
+
 }  // namespace
 
 void check_capacity(HealthAssessment& assessment) {
@@ -70,6 +84,7 @@ void check_capacity(HealthAssessment& assessment) {
 void check_catalog_capacity(HealthAssessment& assessment) {
     constexpr size_t kWarningPercentage = 90;
     if (!assessment.status.catalog) return;
+    check_session_count(assessment);
     const size_t percentage = 100 * compute_provisioned_size(*assessment.status.catalog) / kMaxProvisionedCatalogSize;
     if (percentage < kWarningPercentage) return;
     assessment.add_problem(

@@ -111,7 +111,7 @@ void check_restore_point(HealthAssessment& assessment) {
 
 void check_object_store(HealthAssessment& assessment) {
     const std::vector<NodeAccess> nodes = list_responding_nodes(assessment.config, assessment.status);
-    check_access(assessment, nodes);
+    if (!assessment.are_catalog_logs_copies()) check_access(assessment, nodes);
     check_bucket_settings(assessment, nodes);
     check_restore_point(assessment);
 }

@@ -58,7 +58,7 @@ void check_bucket_identity(HealthAssessment& assessment, const RedundancySummary
                 : "Correct object_store.endpoint and object_store.bucket, and restart the nodes. To fill "
                   "this bucket from the local disks instead, start every drive and run `vdarray array adopt-bucket`.");
     }
-    if (!summary.unverified_bucket_nodes.empty()) {
+    if (!summary.unverified_bucket_nodes.empty() && !assessment.are_catalog_logs_copies()) {
         assessment.add_problem(Health::kDegraded,
                                fmt::format("the bucket of {} is not yet verified to be the array's",
                                            fmt::join(summary.unverified_bucket_nodes, ", ")),

@@ -49,6 +49,18 @@ protected:
     ArrayStatus status;
 };
 
+TEST_F(HealthTest, ManySessionsOfDeletedVolumesAreReported) {
+    Catalog catalog;
+    for (const size_t session_count : {1000, 1001}) {
+        for (size_t index = 0; index < session_count; ++index) catalog.nbd_sessions[std::to_string(index)].resize(1);
+        set_catalog(catalog);
+        EXPECT_THAT(get_report().problems,
+                    testing::Contains(testing::Field(&Problem::action, HasSubstr("clear-sessions")))
+                        .Times(session_count - 1000));
+        EXPECT_EQ(get_report().health, Health::kHealthy);
+    }
+}
+
 TEST_F(HealthTest, EventThatIsRecordedAfterADelayHasTheTextOfItsTime) {
     Simulation simulation;
     const auto update_catalog = [](CatalogUpdate) -> Task<Result<CatalogSnapshot>> {
