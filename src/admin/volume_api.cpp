@@ -62,6 +62,15 @@ Result<RollbackScope> get_rollback_scope(const Catalog& catalog, const std::vect
     return scope;
 }
 
+Status check_deletion_precondition(const Volume* volume, std::optional<uint64_t> base_version) {
+    if (base_version || volume == nullptr || !volume->was_undeleted) return {};
+    return make_error(
+        StatusCode::kAborted,
+        "volume {} was undeleted, possibly after this request was sent; nothing was deleted, so repeat it "
+        "with the header {}",
+        volume->name, kBaseVersionHeader);
+}
+
 class VolumeApi {
 public:
     VolumeApi(const Config& config, BlockingController& controller) : config_(config), controller_(controller) {}
@@ -173,8 +182,9 @@ public:
         }
         if (!request.is_forced)
             RETURN_IF_ERROR(check_are_detached(controller_, list_volume_and_snapshots(**catalog, **volume)));
-        const auto update = [id = (*volume)->id, should_purge,
+        const auto update = [id = (*volume)->id, should_purge, base_version = request.base_version,
                              time_ms = controller_.get_unix_time_ms()](Catalog& updated) {
+            RETURN_IF_ERROR(check_deletion_precondition(find_volume_entry(updated, id), base_version));
             RETURN_IF_ERROR(check_is_unlocked(updated, {.id = id}, time_ms));
             should_purge ? purge_volume(updated, id) : vdarray::delete_volume(updated, id, time_ms);
             return Status();
@@ -220,10 +230,12 @@ public:
         std::optional<uint64_t> id;
         RETURN_IF_ERROR(request.check_parameter_names({"id"}));
         RETURN_IF_ERROR(request.read_positive_parameter("id", kMaxAddressableVolumeId, id));
-        const auto update = [name = request.name, id](Catalog& catalog) {
+        const auto update = [name = request.name, id, base_version = request.base_version](Catalog& catalog) {
             const Result<const RecoverableVolume*> deleted = get_recoverable_volume(catalog, name, id);
-            if (deleted.ok()) purge_volume(catalog, (*deleted)->volume.id);
-            return deleted.status();
+            RETURN_IF_ERROR(deleted.status());
+            RETURN_IF_ERROR(check_deletion_precondition(&(*deleted)->volume, base_version));
+            purge_volume(catalog, (*deleted)->volume.id);
+            return Status();
         };
         return apply_deletion(request, update);
     }

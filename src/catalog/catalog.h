@@ -48,6 +48,7 @@ struct Volume {
     std::string origin_name;                             // The name that this snapshot had then.
     SpaceLimits space_limits;
     bool has_revoked_grant = false;  // A host has lost a grant of it, so its later grants need a version.
+    bool was_undeleted = false;      // Its id then no longer tells a delayed deletion from a new one.
 
     // The holds that were pending at the deletion of this volume. They include it, even if their marker is later.
     std::vector<HoldId> pending_hold_ids;
@@ -59,7 +60,7 @@ struct Volume {
 
     VDARRAY_TAGGED_FIELDS(id, name, volume_group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
                           client_generations, kSinceVersion4, branch, generation, origin_generation, origin_name,
-                          space_limits, has_revoked_grant, pending_hold_ids)
+                          space_limits, has_revoked_grant, pending_hold_ids, was_undeleted)
 };
 
 // A deleted volume that has not been purged. Its snapshots and grants remain in the catalog, without effect.
@@ -91,15 +92,6 @@ struct DeletedVolume {
     VDARRAY_FIELDS(id, shard)
 };
 
-// The connection of an exclusive host that may write to a volume. See frontend/nbd/writer_fence.h.
-struct NbdWriter {
-    uint64_t open_version = 0;   // The catalog version that its handshake read.
-    uint32_t open_sequence = 0;  // Orders the handshakes of one version. 0: unknown.
-    uint64_t association = 0;
-
-    VDARRAY_FIELDS(open_version, open_sequence, association)
-};
-
 struct Host {
     std::string nqn;                        // Identifies the host to NVMe/TCP.
     std::vector<std::string> addresses;     // IP addresses that identify the host to NBD.
@@ -109,7 +101,7 @@ struct Host {
     std::map<VolumeId, uint64_t> grant_versions;
     bool allows_multi_conn =
         false;  // Otherwise the host is exclusive: one NBD connection at a time writes to a volume.
-    std::map<VolumeId, NbdWriter> nbd_writers;
+    std::map<VolumeId, uint64_t> nbd_writers;  // The association that may write. See frontend/nbd/writer_fence.h.
 
     // For a granted or revoked volume, the catalog version in which its last grant began. It can be 0 if no revocation
     // preceded that grant.
@@ -125,12 +117,14 @@ struct NbdSession {
     VolumeId volume = 0;
     uint64_t catalog_version = 0;  // Identifies the grant: `volume` was visible to `address` in this version.
     BranchId branch = kNoBranch;   // See Volume::branch. A rollback changes it.
+    Generation generation = kHeadGeneration;
     std::array<uint32_t, kControllerCount> connection_counts{};
     std::array<uint32_t, kControllerCount>
         view_counters{};  // Of the view in which each controller last added a connection.
 
     uint64_t count_connections() const { return uint64_t{connection_counts[0]} + connection_counts[1]; }
-    VDARRAY_TAGGED_FIELDS(address, host_name, volume, catalog_version, connection_counts, view_counters, branch)
+    VDARRAY_TAGGED_FIELDS(address, host_name, volume, catalog_version, connection_counts, view_counters, branch,
+                          generation)
 };
 
 // An element of a list that only format version 3 has. Decoding skips it.

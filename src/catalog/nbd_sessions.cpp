@@ -1,8 +1,31 @@
 #include "catalog/nbd_sessions.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "catalog/volume_edits.h"
 
 namespace vdarray {
+namespace {
+
+Volume make_session_volume(const NbdSession& session) {
+    return {.id = session.volume, .branch = session.branch, .generation = session.generation};
+}
+
+std::string_view describe_difference(const NbdSession& outdated, const NbdSession& current) {
+    if (current.generation != kHeadGeneration) return "an earlier snapshot named";
+    if (outdated.volume != current.volume) return "an earlier volume named";
+    return outdated.branch != current.branch ? "the contents before a rollback of" : "an earlier grant of";
+}
+
+bool is_session_id_in_use(const Catalog& catalog, const NbdSession& session) {
+    if (session.generation == kHeadGeneration) return find_volume_entry(catalog, session.volume) != nullptr;
+    return std::ranges::count(catalog.snapshots.get_entries(), session.generation, &Snapshot::generation) > 0;
+}
+
+}  // namespace
+
+uint32_t get_export_id(const Volume& volume) { return volume.is_snapshot() ? volume.generation : volume.id; }
 
 std::string make_session_key(std::string_view volume_name, std::optional<VolumeId> id) {
     return id ? fmt::format("{}?id={}", volume_name, *id) : std::string(volume_name);
@@ -16,6 +39,11 @@ bool is_same_session(const NbdSession& left, const NbdSession& right) {
 }
 
 bool is_session_outdated(const Catalog& catalog, std::string_view key, const NbdSession& session) {
+    // A snapshot has the same contents under every grant.
+    if (session.generation != kHeadGeneration) {
+        const std::optional<Volume> snapshot = catalog.find_snapshot(get_session_volume_name(key));
+        return !snapshot || snapshot->get_dataset() != make_session_volume(session).get_dataset();
+    }
     const HostAccess access = catalog.resolve_host_access({.address = session.address, .name_hint = session.host_name});
     const Volume* volume = catalog.find_volume(session.volume);
     return volume == nullptr || volume->name != get_session_volume_name(key) || volume->branch != session.branch ||
@@ -33,15 +61,13 @@ Status check_no_outdated_session(const Catalog& catalog, const std::string& key,
             (other.host_name == session.host_name || std::ranges::count(host->second.addresses, other.address) > 0);
         if ((!has_same_host && other.address != session.address) || !is_session_outdated(catalog, key, other)) continue;
         const std::string_view volume_name = get_session_volume_name(key);
+        const std::string id_name = make_session_key(volume_name, get_export_id(make_session_volume(session)));
         return make_error(StatusCode::kFailedPrecondition,
                           "a client at {} opened {} {} and may be reconnecting; stop it and run "
                           "`vdarray host clear-sessions {} {}`{}",
-                          other.address,
-                          other.volume != session.volume   ? "an earlier volume named"
-                          : other.branch != session.branch ? "the contents before a rollback of"
-                                                           : "an earlier grant of",
-                          volume_name, other.host_name.empty() ? other.address : other.host_name, volume_name,
-                          key == volume_name ? ", or open " + make_session_key(volume_name, session.volume) : "");
+                          other.address, describe_difference(other, session), volume_name,
+                          other.host_name.empty() ? other.address : other.host_name, volume_name,
+                          key == volume_name ? ", or open " + id_name : "");
     }
     return {};
 }
@@ -73,8 +99,12 @@ void erase_sessions(Catalog& catalog, const std::string& key, absl::FunctionRef<
     if (sessions.empty()) catalog.nbd_sessions.erase(key);
 }
 
-void erase_id_sessions(Catalog& catalog, const Volume& volume) {
-    catalog.nbd_sessions.erase(make_session_key(volume.name, volume.id));
+void erase_sessions_of_removed_ids(Catalog& catalog) {
+    std::erase_if(catalog.nbd_sessions, [&](const auto& entry) {
+        const auto& [key, sessions] = entry;
+        return key != get_session_volume_name(key) &&
+               std::ranges::none_of(sessions, std::bind_front(is_session_id_in_use, std::cref(catalog)));
+    });
 }
 
 }  // namespace vdarray

@@ -9,6 +9,8 @@
 
 namespace vdarray {
 
+// Returns the ID of the export name NAME?id=ID.
+uint32_t get_export_id(const Volume& volume);
 // Returns a key of Catalog::nbd_sessions. `id` is the volume id in the client's export name.
 std::string make_session_key(std::string_view volume_name, std::optional<VolumeId> id);
 std::string_view get_session_volume_name(std::string_view key);
@@ -25,7 +27,7 @@ NbdSession add_session_connection(Catalog& catalog, const std::string& key, cons
 void remove_session_connection(Catalog& catalog, const std::string& key, const NbdSession& session,
                                ControllerIndex controller);
 void erase_sessions(Catalog& catalog, const std::string& key, absl::FunctionRef<bool(const NbdSession&)> is_selected);
-// Call before `volume` loses its name. No other volume can have the export name with its id.
-void erase_id_sessions(Catalog& catalog, const Volume& volume);
+// Ids are never reused, so no export can have such a name again.
+void erase_sessions_of_removed_ids(Catalog& catalog);
 
 }  // namespace vdarray

@@ -30,7 +30,6 @@ void start_deletion(Catalog& catalog, Volume& volume) {
     for (const auto& [hold_id, hold] : catalog.holds) {
         if (hold.state == HoldState::kPending) volume.pending_hold_ids.push_back(hold_id);
     }
-    erase_id_sessions(catalog, volume);
     revoke_snapshots(catalog, [&](const Volume& snapshot) { return snapshot.name.starts_with(volume.name + '@'); });
 }
 
@@ -103,6 +102,7 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
     const VolumeId volume_id = (*deleted)->volume.id;
     Volume& volume = catalog.volumes[volume_id] = *extract_recoverable_volume(catalog, volume_id);
     volume.name = new_name;
+    volume.was_undeleted = true;
     volume.pending_hold_ids.clear();
     // Each grant begins anew, so that the requests from before the deletion remain refused.
     for (auto& [host_name, host] : catalog.hosts) {
@@ -167,6 +167,7 @@ void remove_volumes(Catalog& catalog, const std::set<VolumeId>& ids) {
         std::erase_if(snapshot.members, [&](const SnapshotMember& member) { return ids.contains(member.volume); });
     });
     catalog.branches.remove_unused_branches(catalog.list_datasets());
+    erase_sessions_of_removed_ids(catalog);
 }
 
 void remove_snapshot_members(Catalog& catalog, const std::set<VolumeDataset>& members) {
@@ -177,6 +178,7 @@ void remove_snapshot_members(Catalog& catalog, const std::set<VolumeDataset>& me
         });
     });
     catalog.branches.remove_unused_branches(catalog.list_datasets());
+    erase_sessions_of_removed_ids(catalog);
 }
 
 }  // namespace vdarray

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "catalog/catalog_size.h"
-#include "catalog/nbd_sessions.h"
 #include "common/names.h"
 #include "common/units.h"
 
@@ -199,7 +198,6 @@ Status change_volume(Catalog& catalog, const std::string& name, const VolumeChan
     RETURN_IF_ERROR(validate_space_limits(volume.space_limits));
     if (!changes.name || *changes.name == name) return {};
     RETURN_IF_ERROR(check_names_are_unused(catalog, {*changes.name}));
-    erase_id_sessions(catalog, volume);
     for (auto& [id, snapshot] : catalog.granted_snapshots) {
         if (snapshot.name.starts_with(name + '@')) snapshot.name.replace(0, name.size(), *changes.name);
     }

@@ -127,6 +127,22 @@ def test_an_abandoned_deletion_without_a_base_version_keeps_the_next_volume_of_t
         assert int(response.split()[1]) == expected_status
 
 
+def test_an_abandoned_purge_without_a_base_version_keeps_a_volume_that_was_undeleted(cluster):
+    volume_id = cluster.create_volumes("data")[0]["id"]
+    request = re.sub(rb"Base-Catalog-Version: \d+\r\n", b"", abandon_command(cluster, "volume", "delete", "data"))
+
+    def check_request_is_refused(path):
+        response = deliver_request(cluster, re.sub(rb"/v1/volumes/data\S*", path.encode(), request))
+        assert response.startswith(b"HTTP/1.1 412")
+
+    for verb in ("delete", "undelete"):
+        cluster.run_cli("volume", verb, "data")
+    check_request_is_refused(f"/v1/volumes/data?id={volume_id}&purge=true")
+    cluster.run_cli("volume", "delete", "data")
+    check_request_is_refused(f"/v1/deleted-volumes/data?id={volume_id}")
+    cluster.run_cli("volume", "undelete", "data")
+
+
 @pytest.mark.parametrize("has_base_version", [False, pytest.param(True, marks=pytest.mark.xfail(
     strict=False, raises=pytest.fail.Exception, reason="see journal/failed-catalog-change-applied-late.md"))])
 def test_an_abandoned_grant_is_discarded_after_a_listing_or_without_a_base_version(cluster, has_base_version):

@@ -44,6 +44,15 @@ def test_a_write_that_the_network_delayed_does_not_overwrite_newer_data(granted_
             assert granted_cluster.read_volume("data", 4 * KIB) == NEW_DATA
 
 
+def test_a_retry_on_an_older_connection_fences_the_write_that_is_delayed_on_a_newer_one(granted_cluster):
+    for controllers in [(0, 0), (0, 1), (1, 0), (1, 1)]:
+        old_handle, new_handle = (connect_host(granted_cluster, "data", controller) for controller in controllers)
+        old_handle.pwrite(NEW_DATA, 0)
+        check_write_fails(new_handle)
+        assert granted_cluster.read_volume("data", 4 * KIB) == NEW_DATA
+        old_handle.pwrite(NEW_DATA, 0)
+
+
 @pytest.mark.parametrize("survivor", [0, 1])
 def test_a_fence_outlasts_its_connection_and_its_controller(granted_cluster, survivor):
     old_handles = [connect_host(granted_cluster, "data", survivor) for _ in range(3)]

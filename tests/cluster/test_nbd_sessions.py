@@ -102,11 +102,12 @@ def test_a_reconnection_after_a_takeover_needs_no_update_and_keeps_its_session(c
     connect_host(cluster, "data", 1 - survivor)
     cluster.kill_nodes(CONTROLLERS[1 - survivor])
     wait_until_sole_owner(cluster, CONTROLLERS[survivor])
-    handles = [connect_host(cluster, "data", survivor) for _ in range(2)]
+    handles = []
+    for _ in range(2):
+        handles.append(connect_host(cluster, "data", survivor))
+        handles[-1].pwrite(bytes(4 * KIB), 0)
     assert cluster.run_json("host", "sessions")[0]["connection_count"] == 2
     surviving_handle.shutdown()
-    for handle in handles:
-        handle.pwrite(bytes(4 * KIB), 0)
     with pytest.raises(nbd.Error):
         handles[0].pwrite(bytes(4 * KIB), 0)
     replace_volume(cluster)
@@ -121,7 +122,8 @@ def test_an_export_name_with_an_id_opens_neither_another_grant_nor_another_volum
     for replace in (replace_grant, replace_volume):
         replace(cluster)
         check_export_is_refused(cluster, f"data?id={volume_id}")
-    assert cluster.run_json("host", "sessions") == []
+    cluster.run_cli("volume", "purge", "data")
+    wait_until(lambda: cluster.run_json("host", "sessions") == [], "the session ends", timeout=10)
 
 
 def test_the_refusal_of_a_loopback_client_names_an_export_and_a_command_that_proceed(cluster, volume_id):
@@ -167,3 +169,53 @@ def test_a_full_catalog_stores_400_sessions_and_still_revokes_and_deletes(cluste
     cluster.run_cli("host", "revoke", "other-0", *names)
     replace_volume(cluster)
     check_export_is_refused(cluster, "data")
+
+
+@pytest.mark.parametrize("commands", [
+    ["volume rename data other", "volume rename other data"], ["volume delete data --force", "volume undelete data"],
+], ids=["rename", "undelete"])
+def test_a_session_with_an_id_outlasts_the_absence_of_its_name(cluster, volume_id, commands):
+    connect_host(cluster, f"data?id={volume_id}")
+    replace_grant(cluster)
+    for command in commands:
+        cluster.run_cli(*command.split())
+    check_export_is_refused(cluster, f"data?id={volume_id}")
+
+
+def test_a_reconnecting_reader_does_not_reach_the_next_snapshot_of_its_name(cluster, volume_id):
+    def replace_snapshot():
+        cluster.run_cli("snapshot", "delete", "nightly", "--force")
+        cluster.run_cli("snapshot", "create", "nightly", "data")
+        cluster.run_cli("host", "grant", "db", "data@nightly")
+
+    cluster.run_cli("snapshot", "create", "nightly", "data")
+    connect_host(cluster, "data@nightly", address="127.0.0.1").shutdown()
+    replace_snapshot()
+    for address in ("127.0.0.1", HOST_ADDRESSES[0]):
+        connect_host(cluster, "data@nightly", address=address)
+    for verb in ("revoke", "grant"):  # The contents stay the same.
+        cluster.run_cli("host", verb, "db", "data@nightly")
+    connect_host(cluster, "data@nightly").shutdown()
+
+    replace_snapshot()
+    check_export_is_refused(cluster, "data@nightly")
+    error = run_command("qemu-img", "info", cluster.get_nbd_uri("data@nightly"), check=False).stderr
+    command, export_name = re.search(r"`vdarray (.*)`, or open (\S+)", error).groups()
+    connect_host(cluster, export_name)
+    cluster.run_cli(*command.split())
+    cluster.run_cli("host", "clear-sessions", "db")
+    for address in ("127.0.0.1", HOST_ADDRESSES[0]):
+        connect_host(cluster, "data@nightly", address=address).shutdown()
+    replace_snapshot()
+    wait_until(lambda: cluster.run_json("host", "sessions") == [], "the session with an id ends", timeout=10)
+
+
+def test_a_reconnecting_reader_does_not_reach_another_member_of_its_snapshot(cluster):
+    cluster.create_volumes("data", "other")
+    snapshot_id = cluster.run_json("snapshot", "create", "nightly", "data", "other")[0]["id"]
+    export_name = f"data@nightly?id={snapshot_id}"
+    connect_host(cluster, export_name, address="127.0.0.1")
+    cluster.run_cli("volume", "rename", "data", "previous")
+    cluster.run_cli("volume", "rename", "other", "data")
+    with pytest.raises(nbd.Error):
+        connect_host(cluster, export_name, address="127.0.0.1")

@@ -86,7 +86,7 @@ paths:
           in: query
           description: Free its space now.
           schema: {type: boolean}
-        - {name: id, in: query, description: "The volume's id. A volume with another id gives 412.", schema: {type: integer}}
+        - {name: id, in: query, description: "The volume's id. A volume with another id gives 412, and so does one that was undeleted, without Base-Catalog-Version.", schema: {type: integer}}
         - {name: Base-Catalog-Version, in: header, description: Required without id., schema: {type: integer}}
       responses: &empty_responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}

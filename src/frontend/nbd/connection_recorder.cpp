@@ -7,7 +7,8 @@ namespace {
 
 NbdSession make_session(const Export& target) {
     const BranchId branch = target.dataset.branch == BranchId{target.volume} ? kNoBranch : target.dataset.branch;
-    return {target.host.address, target.host.name_hint, target.volume, target.catalog_version, branch};
+    return {target.host.address,      target.host.name_hint, target.volume, target.catalog_version, branch,
+            target.dataset.generation};
 }
 
 Status add_connection(Catalog& catalog, const Export& target, Epoch view, NbdSession& stored_session) {
@@ -39,24 +40,14 @@ Task<> end_session(VolumeService& service, Export& target) {
 
 Task<Status> ConnectionRecorder::record_connection(CatalogSnapshot catalog, Export& target) {
     target.controller = controller_;
-    std::optional<NbdWriter>& writer = target.exclusive_writer;
     const bool has_new_generation = target.client && !is_generation_recorded(*catalog, target);
-    // Without an update, only one controller can order an exclusive host's connections.
-    const bool can_skip_update =
-        !has_new_generation && (!writer || service_.get_view().get_controller() == controller_);
-    if (can_skip_update && has_lost_connection(*catalog, target)) {
-        if (writer) writer->open_sequence = ++last_open_sequence_;
-        co_return Status();
-    }
+    if (!has_new_generation && has_lost_connection(*catalog, target)) co_return Status();
     while (true) {
         const Promise<Result<NbdSession>> promise;
         Future<Result<NbdSession>> future = promise.get_future();
         tasks_.spawn(store_connection(target, promise));
         const Result<NbdSession> session = co_await future;
-        if (session.ok()) {
-            target.session = *session;
-            if (writer) writer->open_sequence = UINT32_MAX;
-        }
+        if (session.ok()) target.session = *session;
         if (!absl::IsUnavailable(session.status())) co_return session.status();
         if (is_read_only_catalog_error(session.status()) && !has_new_generation) break;
         co_await sleep_for(kUpdateRetryInterval);

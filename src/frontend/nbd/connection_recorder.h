@@ -34,7 +34,6 @@ private:
 
     VolumeService& service_;
     const ControllerIndex controller_;
-    uint32_t last_open_sequence_ = 0;
     std::multimap<std::string, NbdSession>
         abandoned_sessions_;  // Each counts a connection that closed in its handshake.
     std::set<std::pair<std::string, Bytes>> deferred_sessions_;  // Keys and encoded sessions.

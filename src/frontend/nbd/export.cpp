@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "catalog/nbd_sessions.h"
 #include "frontend/client_connection.h"
 
 namespace vdarray::nbd {
@@ -75,7 +76,7 @@ Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& na
                           "no such {0} is granted to {1}: see `vdarray {0} list` and `vdarray host grant`",
                           SnapshotName::parse(name.volume_name) ? "snapshot" : "volume", host.address);
     }
-    const uint32_t id = volume->is_snapshot() ? volume->generation : volume->id;
+    const uint32_t id = get_export_id(*volume);
     if (name.volume_id.value_or(id) == id) return *std::move(volume);
     return make_error(StatusCode::kNotFound, "{0} {1} has id {2}, not {3}: see `vdarray {0} list --json`",
                       volume->is_snapshot() ? "snapshot" : "volume", volume->name, id, *name.volume_id);

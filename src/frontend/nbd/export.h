@@ -31,6 +31,12 @@ Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& na
 // Absent for base:allocation. Otherwise the snapshot whose differences from the export it reports.
 using MetaContext = std::optional<VolumeDataset>;
 
+// A connection of an exclusive host. See writer_fence.h.
+struct ExclusiveWriter {
+    uint64_t association = 0;
+    uint64_t previous_association = 0;  // The entry of Host::nbd_writers that its handshake read.
+};
+
 // The outcome of a negotiation.
 struct Export {
     VolumeId volume = 0;
@@ -42,8 +48,8 @@ struct Export {
     HostIdentity host;
     std::optional<ClientGeneration> client;
     bool has_structured_replies = false;
-    std::vector<MetaContext> contexts;          // Their ids are consecutive from kFirstContextId.
-    std::optional<NbdWriter> exclusive_writer;  // Set if the host is exclusive, except for a snapshot.
+    std::vector<MetaContext> contexts;                // Their ids are consecutive from kFirstContextId.
+    std::optional<ExclusiveWriter> exclusive_writer;  // Set if the host is exclusive, except for a snapshot.
     ControllerIndex controller = 0;
     std::string session_key;
     std::optional<NbdSession> session;  // The stored session that counts this connection.

@@ -4,6 +4,7 @@
 #include "frontend/nbd/meta_contexts.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/transmission.h"
+#include "frontend/nbd/writer_fence.h"
 #include "frontend/visible_volumes.h"
 #include "io/async.h"
 
@@ -217,11 +218,10 @@ private:
                       .has_structured_replies = has_structured_replies_,
                       .session_key = make_session_key(name->volume_name, name->volume_id)};
         if (context_export_name_ == text) target.contexts = selected_contexts_;
-        // A client that cannot write needs neither a session nor a fence.
-        if (volume->is_snapshot()) co_return target;
-        if (is_host_exclusive(access))
-            target.exclusive_writer = {.open_version = catalog->version,
-                                       .association = get_pool().get_runtime().random.generate_id()};
+        if (is_host_exclusive(access) && !volume->is_snapshot()) {
+            target.exclusive_writer = {.association = get_pool().get_runtime().random.generate_id(),
+                                       .previous_association = get_writer_association(*access.host, volume->id)};
+        }
         CO_RETURN_IF_ERROR(check_new_connection(*catalog, target));
         if (is_opening) CO_RETURN_IF_ERROR(co_await recorder_.record_connection(catalog, target));
         co_return target;
