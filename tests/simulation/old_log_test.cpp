@@ -51,6 +51,13 @@ public:
         return script.connect(controller, std::ranges::find(workloads, shard, get_shard) - workloads.begin());
     }
 
+    // A new connection changes the catalog. After save_devices, that root copy alone would reveal old devices.
+    RecordedConnection* connect_and_wait_for_root_copy(ShardId shard) {
+        RecordedConnection* connection = connect_to_shard(0, shard);
+        script.wait_for(kSettleTime);
+        return connection;
+    }
+
     void write_to_shard(ShardId shard) { script.write(connect_to_shard(0, shard)); }
 
     void force_takeover() {
@@ -123,11 +130,13 @@ TEST(OldLogTest, OneFlushedShardRefusesEveryRevertedDriveGroupBeforeAnyChangeOfT
     for (const size_t first_drive : {kDriveGroupSize, size_t{0}}) {
         SCOPED_TRACE(fmt::format("first_drive={}", first_drive));
         expect_no_violation([&](OldLogScript& logs) {
-            logs.write_to_shard(kSecondShard);
+            RecordedConnection* first_connection = logs.connect_to_shard(0, kFirstShard);
+            RecordedConnection* second_connection = logs.connect_and_wait_for_root_copy(kSecondShard);
+            logs.script.write(second_connection);
             logs.save_devices(first_drive, 2 * kDriveGroupSize - first_drive);
-            logs.write_to_shard(kFirstShard);
+            logs.script.write(first_connection);
             logs.script.wait_for(kSettleTime);
-            logs.write_to_shard(kSecondShard);
+            logs.script.write(second_connection);
             const std::vector<std::string> keys = logs.list_data_objects();
             logs.script.context.simulation.get_bucket().latency = {.minimum = 10ms, .maximum = 300ms};
             logs.restart_on_spare_devices({0, 1});
@@ -276,8 +285,9 @@ TEST(OldLogTest, PartlyRevertedDriveGroupIsRefusedOnlyUntilItsCurrentDevicesRetu
         SCOPED_TRACE(fmt::format("has_later_change={}", has_later_change));
         const auto steps = [&](OldLogScript& logs) {
             Script& script = logs.script;
+            RecordedConnection* connection = logs.connect_and_wait_for_root_copy(0);
             logs.save_devices(0, 4);
-            script.write_only_to(logs.connect_to_shard(0, 0), {0, 1, 2, 3, 4});
+            script.write_only_to(connection, {0, 1, 2, 3, 4});
             script.wait_for(has_later_change ? 35s : 3s);  // The catalog changes every 30 s.
             script.cut_power();
             logs.restart_on_spare_devices({});
@@ -288,12 +298,18 @@ TEST(OldLogTest, PartlyRevertedDriveGroupIsRefusedOnlyUntilItsCurrentDevicesRetu
     }
 }
 
+// Leaves a write to shard 1, which controller 1 owns, that the saved devices of both drive groups lack.
+void write_after_saving_all_devices(OldLogScript& logs) {
+    RecordedConnection* connection = logs.connect_to_shard(0, 1);
+    logs.script.write(connection);
+    logs.script.wait_for(kSettleTime);
+    logs.save_devices(0, 2 * kDriveGroupSize);
+    logs.script.write(connection);
+}
+
 TEST(OldLogTest, VerdictWaitsForTheEvidenceOfADisconnectedPeer) {
     const auto steps = [](OldLogScript& logs) {
-        logs.write_to_shard(1);
-        logs.script.wait_for(kSettleTime);
-        logs.save_devices(0, 2 * kDriveGroupSize);
-        logs.write_to_shard(1);  // Only controller 1 knows of this write.
+        write_after_saving_all_devices(logs);
         logs.restart_on_spare_devices({});
         logs.script.injector.heal_after(logs.script.partition_controllers(), 1s);
         const Config& config = logs.script.context.config;
@@ -303,14 +319,6 @@ TEST(OldLogTest, VerdictWaitsForTheEvidenceOfADisconnectedPeer) {
         logs.expect_service_on_current_devices();
     };
     expect_no_violation(steps, /*flush_age=*/1h);
-}
-
-// Leaves a write to shard 1, which controller 1 owns, that the saved devices of both drive groups lack.
-void write_after_saving_all_devices(OldLogScript& logs) {
-    logs.write_to_shard(1);
-    logs.script.wait_for(kSettleTime);
-    logs.save_devices(0, 2 * kDriveGroupSize);
-    logs.write_to_shard(1);
 }
 
 TEST(OldLogTest, RunningControllerHasTheEvidenceOfItsPausedOrRestartedPeer) {
@@ -457,8 +465,7 @@ TEST(OldLogTest, SuccessorConfirmsAForcedRestartWithoutTheOtherDriveGroup) {
 
 TEST(OldLogTest, VerdictWaitsForAnotherDriveGroup) {
     const auto steps = [](OldLogScript& logs) {
-        RecordedConnection* connection = logs.connect_to_shard(0, 0);  // Changes the catalog.
-        logs.script.wait_for(kSettleTime);
+        RecordedConnection* connection = logs.connect_and_wait_for_root_copy(0);
         logs.save_devices(0);
         logs.script.write(connection);
         logs.script.wait_for(3s);
