@@ -21,3 +21,9 @@ as live twice, and needs a catalog that knows the branch. Instead the list has o
 
 A forced takeover cannot know how many rotations it lost, so it skips 32 numbers. After more than that, a number is reused. Blocks of the lost key
 then fail authentication, which gives the same I/O error.
+
+## A pass above an unreadable base run
+
+Reading both designs missed this, and `StoreProperty.MatchesModelWithSnapshots` found it once it also hid segments. Such a pass merged the run of
+relocated blocks without its base run. The result lost `has_superseded_versions`, so a volume read a snapshot's older block once the base run was readable again.
+Pruning a relocated entry also exposed the base run's entry in a released segment. The two runs are now merged only together.

@@ -117,7 +117,13 @@ RunList Compactor::get_collectable_runs() const {
     const auto is_unreadable = [&](const RunPointer& run) {
         return run->is_placeholder() || (run == unreadable_run_ && !is_retry_due);
     };
-    runs.erase(std::ranges::find_if(runs, is_unreadable), runs.end());
+    auto end = std::ranges::find_if(runs, is_unreadable);
+    // Relocated blocks are merged only with the run below them, which has their old entries and their later versions.
+    if (end != runs.begin() && end != runs.end()) {
+        const RunFooter& footer = (*std::prev(end))->footer;
+        if (footer.tier == kBottomTier && footer.input_run_count == 0) --end;
+    }
+    runs.erase(end, runs.end());
     return runs;
 }
 

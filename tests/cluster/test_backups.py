@@ -191,7 +191,7 @@ def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cl
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
     deny_catalog_uploads(cluster, array_id)
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     del contents[VOLUMES[0]]
     wait_until_restorable(cluster)
     assert select_volumes(run_restore(replace_nodes(cluster), "--newest-shards"), "complete") == VOLUMES[1:]

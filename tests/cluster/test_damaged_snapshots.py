@@ -20,12 +20,12 @@ def copy_log_devices(cluster, names):
     cluster.start()
 
 
-def force_copied_log_devices(cluster, names):
+def force_copied_log_devices(cluster, names, stopped_nodes=()):
     nodes = [*DRIVES, *CONTROLLERS]
     cluster.kill_nodes(*nodes)
     for name in names:
         shutil.move(cluster.scratch_directory / name, cluster.get_node(name)["log_path"])
-    for name in nodes:
+    for name in [*stopped_nodes, *nodes]:
         cluster.start_node(name)
     cluster.wait_for_status(lambda status: status["can_force_takeover"], "the log devices are refused")
     cluster.run_cli("controller", "force-takeover", "--accept-data-loss")
@@ -59,8 +59,7 @@ def test_snapshot_of_lost_writes_stays_damaged_until_it_is_deleted(make_cluster)
     cluster.wait_until_healthy()
     cluster.kill_nodes(OBJECT_STORE)  # A later root copy would rule out a forced takeover.
     write_and_snapshot(cluster, volume, "lost")
-    force_copied_log_devices(cluster, DRIVES[7:])
-    cluster.start_node(OBJECT_STORE)
+    force_copied_log_devices(cluster, DRIVES[7:], [OBJECT_STORE])
     assert_export_damaged(cluster, f"{volume}@lost")
 
     # The repeated marker is first in the log, and then flushed.

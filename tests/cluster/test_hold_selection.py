@@ -12,6 +12,7 @@ def test_the_hold_of_an_unrelated_array_is_not_selected_implicitly(make_cluster)
     other.kill_nodes(*CONTROLLERS)
     cluster, array_id, _ = start_filled_cluster(make_cluster)
     copy_bucket(other, replace_nodes(cluster))
+    cluster.key_path.write_text(f"{other.key_path.read_text()}\n{cluster.key_path.read_text()}")
     assert f"lacks hold nightly of array {array_id}" in get_restore_error(cluster, "--hold", "nightly")
     assert "nightly@TIME" in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", "nightly")
     assert verify_bucket(cluster, "--hold", qualified_name)["array_id"] == other_id

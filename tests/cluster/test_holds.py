@@ -220,7 +220,7 @@ def test_a_pending_hold_keeps_only_the_volumes_that_were_deleted_after_its_creat
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "first", "--timeout", "10ms")
     for volume in VOLUMES[:2]:
-        cluster.run_cli("volume", "delete", volume, "--force")
+        cluster.run_cli("volume", "delete", volume, "--force", "--purge")
     cluster.run_cli("volume", "create", VOLUMES[0], "--size", "64MiB")
     new_data = os.urandom(DATA_SIZE)
     cluster.write_volume(VOLUMES[0], new_data)

@@ -256,5 +256,26 @@ TEST_F(StoreSnapshotTest, DropFreesTheBlocksOfDatasetsThatTheCatalogStillLists) 
         simulation.run_until([this] { return get_usage().unflushed_bytes == 0 && storage.segments.empty(); }, 1min));
 }
 
+TEST_F(StoreSnapshotTest, RelocatedOldVersionStaysHiddenAfterAPassAboveAnUnreadableBaseRun) {
+    write_range(kBranch, 0, kBlockCount, 1);
+    harness->flush_records();
+    for (uint64_t index = 1; index < kBlockCount; index += 2) {
+        harness->apply_record(Operation::kZeroRange, kVolume, index * kBlockSize, kBlockSize);
+    }
+    catalog->take_snapshot(kBranch);
+    write_range(kBranch, 0, kBlockCount, 2);
+    finish_background_work();
+    const ManifestState state = decode_manifest_state(harness->get_durable_state().checkpoint.state).value();
+    ASSERT_EQ(state.runs.size(), 2U);
+    storage.hidden_segments = {state.runs.back().address.segment};
+    harness->crash_owners();
+    write_range(kBranch, kBlockCount, 2 * kBlockCount, 3);
+    finish_background_work();
+    storage.hidden_segments.clear();
+    // The footer is loaded again before a pass merges all the runs.
+    for (int count = 0; count < 10000 && !harness->read(kVolume, 0, kBlockSize).ok(); ++count) simulation.run_for(1ms);
+    expect_range({kBranch}, 0, kBlockCount, 2);
+}
+
 }  // namespace
 }  // namespace vdarray
