@@ -5,6 +5,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 
 #include "io/network.h"
 
@@ -18,17 +19,25 @@ public:
         kClosed,
     };
 
+    // When a router queried the socket. See data_path/close_detector.h.
+    struct Query {
+        Instant time;
+        uint64_t access_count = 0;
+    };
+
     // `stream` must exist, and must not be detached, until mark_closed is called.
     explicit CloseMonitor(const Connection& stream) : stream_(&stream) {}
 
     void mark_closed() {
         const std::scoped_lock lock(mutex_);
         stream_ = nullptr;
+        last_open_query_.reset();
     }
 
     void set_disconnect_requested(bool is_requested) {
         const std::scoped_lock lock(mutex_);
         is_disconnect_requested_ = is_requested;
+        last_open_query_.reset();
     }
 
     bool is_disconnect_requested() {
@@ -36,17 +45,25 @@ public:
         return is_disconnect_requested_;
     }
 
-    // No result is reused, however recent: a write that follows the close can have reached the caller since then.
-    State query_state(Instant /*now*/) {
+    State query_state(std::optional<Query> query = std::nullopt) {
         const std::scoped_lock lock(mutex_);
         if (stream_ == nullptr) return State::kClosed;
-        return !is_disconnect_requested_ && stream_->is_closed_by_peer() ? State::kPeerClosed : State::kOpen;
+        const bool is_open = is_disconnect_requested_ || !stream_->is_closed_by_peer();
+        last_open_query_ = is_open ? query : std::nullopt;
+        return is_open ? State::kOpen : State::kPeerClosed;
+    }
+
+    // Returns the argument of the last query_state, if that returned kOpen and no change has been reported since.
+    std::optional<Query> get_last_open_query() {
+        const std::scoped_lock lock(mutex_);
+        return last_open_query_;
     }
 
 private:
     std::mutex mutex_;
     const Connection* stream_;
     bool is_disconnect_requested_ = false;
+    std::optional<Query> last_open_query_;
 };
 
 }  // namespace vdarray

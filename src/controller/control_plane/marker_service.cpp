@@ -20,8 +20,10 @@ bool is_done(const MarkerReport& report) { return report.outcome == MarkerOutcom
 Task<MarkerRequest::Reply> serve_marker_request(const WorkerPool& workers, MarkerRequest request) {
     const auto serve_on_worker = [request](Worker& worker) {
         std::vector<MarkerReport> reports;
-        worker.get_shards().visit_owners(
-            [&](ShardId /*shard*/, ShardOwner& owner) { reports.push_back(owner.serve_marker_request(request)); });
+        worker.get_shards().visit_owners([&](ShardId shard, ShardOwner& owner) {
+            worker.get_routers().get_router(shard).record_marker_request();
+            reports.push_back(owner.serve_marker_request(request));
+        });
         return reports;
     };
     MarkerRequest::Reply reply;

@@ -80,8 +80,9 @@ void PieceTransport::receive_piece(Channel& channel, const Message& message) {
         return channel.close(make_error(StatusCode::kDataLoss, "a forwarded request is corrupt"));
     }
     routers_.run_on_home(shard, [forwarded = *std::move(forwarded)](Worker& home) mutable {
-        if (home.get_transport().is_in_session(forwarded.view))
-            home.get_transport().deliver_to_owner(std::move(forwarded.piece));
+        if (!home.get_transport().is_in_session(forwarded.view)) return;
+        home.get_routers().get_router(forwarded.piece.id.shard).record_forwarded_piece(forwarded.piece);
+        home.get_transport().deliver_to_owner(std::move(forwarded.piece));
     });
 }
 

@@ -19,8 +19,8 @@ constexpr size_t kMaxPartialWriteCount = 4096;
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
 
-bool is_connection_open(const RoutedRequest& request, Instant now) {
-    return !request.io.close_monitor || request.io.close_monitor->query_state(now) == CloseMonitor::State::kOpen;
+bool is_connection_open(const RoutedRequest& request) {
+    return !request.io.close_monitor || request.io.close_monitor->query_state() == CloseMonitor::State::kOpen;
 }
 
 }  // namespace
@@ -70,8 +70,7 @@ void ShardRouter::send_resolution(size_t position) {
 
 void ShardRouter::confirm_piece(size_t position) {
     OpenPiece& piece = mutations_.pieces[position];
-    if (piece.parent->is_cancelled || is_connection_open(*piece.parent, executor_->get_time()))
-        return send_resolution(position);
+    if (piece.parent->is_cancelled || is_connection_open(*piece.parent)) return send_resolution(position);
     piece.needs_confirmation = has_unconfirmed_pieces_ = true;
     start_removal_timer();
 }
@@ -166,12 +165,19 @@ bool ShardRouter::can_start_piece(const Flow& flow) const {
              executor_->get_time() - std::max(oldest.start_time, lane.last_result_time) > kMaxMutationAge);
 }
 
+// Only the router of the owner's controller knows of every access.
+CloseMonitor::State ShardRouter::get_connection_state(const RoutedRequest& request) const {
+    const bool is_owner_local = owner_epoch_ != Epoch{} && owner_epoch_.get_controller() == controller_;
+    return is_owner_local ? close_detector_.get_connection_state(request, executor_->get_time())
+                          : request.io.close_monitor->query_state();
+}
+
 void ShardRouter::start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge) {
     Lane& lane = is_mutation(request->io.operation) ? mutations_ : reads_;
     lane.pieces.push_back({request, charge, request->next_piece_index++});
     lane.charged_costs[static_cast<size_t>(charge.flow_class)] += charge.cost;
     request->skip_applied_pieces();
-    if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1);
+    if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1, /*is_known_open=*/true);
 }
 
 void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency) {
@@ -182,7 +188,7 @@ void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, bool should_recor
     scheduler_->resume_flows(*this, lane.is_mutation);
 }
 
-void ShardRouter::send_piece(Lane& lane, size_t position) {
+void ShardRouter::send_piece(Lane& lane, size_t position, bool is_known_open) {
     OpenPiece& open_piece = lane.pieces[position];
     const RoutedRequest& parent = *open_piece.parent;
     Piece piece{.id = get_piece_id(lane, position),
@@ -195,7 +201,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
     // received after a close.
     if (parent.io.close_monitor && parent.io.writer.host == parent.io.writer.exclusive_host && !parent.is_cancelled) {
         piece.known_local_mutation_count =
-            is_connection_open(parent, executor_->get_time()) ? local_mutation_count_ : Piece::kUnconfirmed;
+            is_known_open || is_connection_open(parent) ? local_mutation_count_ : Piece::kUnconfirmed;
     }
     open_piece.needs_confirmation = false;
     IoRequest& request = piece.request;
@@ -208,6 +214,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         request.offset = offset;
         request.length = length;
     }
+    if (is_known_open) close_detector_.record_access(request);
     listener_->send_piece(std::move(piece));
 }
 
@@ -215,12 +222,13 @@ void ShardRouter::set_owner(Epoch epoch) {
     if (epoch <= owner_epoch_) return;
     owner_epoch_ = epoch;
     local_mutation_count_ = 0;
+    close_detector_.invalidate_results();
     for (Lane* lane : {&mutations_, &reads_}) {
         for (size_t position = 0; position < lane->pieces.size(); ++position) {
             if (!lane->pieces[position].parent) continue;
             // Retries wait for the replay of the log's headers, and new writes need not.
             release_charge(*lane, lane->pieces[position], false);
-            send_piece(*lane, position);
+            send_piece(*lane, position, /*is_known_open=*/false);
         }
     }
 }

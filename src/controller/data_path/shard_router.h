@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "controller/data_path/access_cache.h"
+#include "controller/data_path/close_detector.h"
 #include "controller/data_path/scheduler/request_scheduler.h"
 
 namespace vdarray {
@@ -37,6 +38,10 @@ public:
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }
     void complete_piece(const PieceId& id, IoResult result);
+    // Call for each piece that the owner on this worker receives from the other controller.
+    void record_forwarded_piece(const Piece& piece) { close_detector_.record_access(piece.request); }
+    // Call before the owner on this worker can order the marker of a restore point.
+    void record_marker_request() { close_detector_.invalidate_results(); }
 
     // Removes the router's requests from the scheduler, and returns all that are unanswered. The router may then be
     // destroyed, or passed to another thread, which calls join_worker.
@@ -48,7 +53,10 @@ public:
     double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
     // If this returns false, a piece in that direction is open, or the next request is about to be removed.
     bool can_start_piece(const Flow& flow) const;
-    // Sends the next piece of `request`.
+    // `request` must have a close monitor.
+    CloseMonitor::State get_connection_state(const RoutedRequest& request) const;
+    // Sends the next piece of `request`. If that has a close monitor, get_connection_state must just have returned
+    // kOpen.
     void start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge);
 
 private:
@@ -79,7 +87,7 @@ private:
     void fail_waiting_pieces(const IoResult& result, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
     void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);
     PieceId get_piece_id(const Lane& lane, size_t position) const;
-    void send_piece(Lane& lane, size_t position);
+    void send_piece(Lane& lane, size_t position, bool is_known_open);
     // These take a position in `mutations_`.
     void send_resolution(size_t position);
     void confirm_piece(size_t position);
@@ -102,6 +110,7 @@ private:
     bool has_unconfirmed_pieces_ = false;                 // `removal_timer_` then retries their confirmation.
     RequestScheduler::RequestList unscheduled_requests_;  // Between leave_worker and join_worker.
 
+    CloseDetector close_detector_;
     absl::flat_hash_set<ConnectionId> closed_connections_;  // Their cancelled requests are still in the scheduler.
     std::optional<Timer> removal_timer_;                    // Exists while it is pending.
 

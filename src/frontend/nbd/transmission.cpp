@@ -339,8 +339,7 @@ private:
     // Such a stream can be reset by any reply, and a move would then lose the requests before a disconnect request.
     bool is_stream_ending() const {
         CloseMonitor& monitor = *get_close_monitor();
-        return monitor.is_disconnect_requested() ||
-               monitor.query_state(get_pool().get_executor().get_time()) != CloseMonitor::State::kOpen;
+        return monitor.is_disconnect_requested() || monitor.query_state() != CloseMonitor::State::kOpen;
     }
 
     bool should_change_worker() const {

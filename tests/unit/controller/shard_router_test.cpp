@@ -11,7 +11,10 @@ namespace {
 
 // Reports `has_peer_closed`, and delivers no event.
 struct SilentConnection final : Connection {
-    ReceiveState get_receive_state() const override { return {.has_peer_closed = has_peer_closed}; }
+    ReceiveState get_receive_state() const override {
+        ++query_count;
+        return {.has_peer_closed = has_peer_closed};
+    }
     void start(ConnectionHandler& /*handler*/) override {}
     void send_copy(ByteSpan /*bytes*/) override {}
     void send_buffer(Buffer /*buffer*/) override {}
@@ -24,6 +27,7 @@ struct SilentConnection final : Connection {
     Address get_peer_address() const override { return {}; }
 
     bool has_peer_closed = false;
+    mutable size_t query_count = 0;
 };
 
 class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
@@ -336,22 +340,78 @@ TEST_F(ShardRouterTest, StartsNoPieceAfterAnUndeliveredCloseUnlessADisconnectReq
     EXPECT_EQ(results.at(0).status, IoStatus::kOk);
 }
 
-TEST_F(ShardRouterTest, StartsNoWriteWithinAMillisecondOfAnUndeliveredClose) {
-    SilentConnection connection;
-    const auto close_monitor = std::make_shared<CloseMonitor>(connection);
-    const auto submit_write = [&](uint64_t offset) {
+class CloseDetectionTest : public ShardRouterTest {
+protected:
+    void submit_monitored_write(uint64_t offset) {
         IoRequest write = make_write(1, offset, kBlockSize);
+        write.connection = 1;
         write.close_monitor = close_monitor;
         submit(write);
-        simulation.run_for(600us);
-    };
+    }
+
+    // No time passes between a query that finds the connection open, its close, `event`, and a write at 1 MiB.
+    void expect_no_write_after(absl::FunctionRef<void()> event) {
+        router.set_owner(Epoch{1});
+        submit_monitored_write(kMiB);
+        router.complete_piece(PieceId(pieces.at(0).id), {});
+        connection.has_peer_closed = true;
+        event();
+        const size_t expected_count = pieces.size();
+        submit_monitored_write(kMiB);
+        simulation.run_for(1s);
+        EXPECT_EQ(pieces.size(), expected_count);
+    }
+
+    SilentConnection connection;
+    std::shared_ptr<CloseMonitor> close_monitor = std::make_shared<CloseMonitor>(connection);
+};
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingWrite) {
+    expect_no_write_after([this] { submit(make_write(1, kMiB - kSectorSize, 2 * kSectorSize)); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingRead) {
+    expect_no_write_after([this] { submit({IoOperation::kRead, 0, 1, kMiB, kBlockSize}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterALargeDiscard) {
+    expect_no_write_after([this] { submit({IoOperation::kZeroRange, 0, 1, 0, kGiB}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingForwardedPiece) {
+    expect_no_write_after([this] { router.record_forwarded_piece({.request = make_write(1, kMiB, kBlockSize)}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterASnapshotMarker) {
+    expect_no_write_after([this] { submit({IoOperation::kOrderMarker}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAChangeOfEpoch) {
+    expect_no_write_after([this] { router.set_owner(Epoch{2}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterTheCloseEvent) {
+    expect_no_write_after([this] { close_monitor->mark_closed(); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterTheMaximumResultAge) {
+    expect_no_write_after([this] { simulation.run_for(CloseDetector::kMaxResultAge); });
+}
+
+TEST_F(CloseDetectionTest, ForwardsNoWriteAfterAnUndeliveredClose) {
+    router.set_owner(Epoch{uint64_t{1} << 32});
+    expect_no_write_after([] {});
+}
+
+TEST_F(CloseDetectionTest, QueriesTheSocketOnceWhileOtherConnectionsAccessOtherRanges) {
     router.set_owner(Epoch{1});
-    submit_write(0);
-    ASSERT_EQ(pieces.size(), 1);
-    connection.has_peer_closed = true;
-    submit_write(kMiB);
-    submit_write(2 * kMiB);
-    EXPECT_EQ(pieces.size(), 1);
+    for (size_t index = 0; index < 100; ++index) {
+        submit_monitored_write(index * kBlockSize);
+        submit(make_write(1, kMiB + index * kBlockSize, kBlockSize));
+        for (const size_t piece_index : {2 * index, 2 * index + 1})
+            router.complete_piece(PieceId(pieces.at(piece_index).id), {});
+    }
+    EXPECT_EQ(connection.query_count, 1);
 }
 
 TEST_F(ShardRouterTest, CancelsAWriteThatArrivesAfterTheCancellationOfItsConnection) {

@@ -296,7 +296,7 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
 bool RequestScheduler::try_hold_for_close(const Flow& flow) {
     const IoRequest& request = flow.get_next_request().io;
     if (!request.close_monitor) return false;
-    const CloseMonitor::State state = request.close_monitor->query_state(executor_.get_time());
+    const CloseMonitor::State state = flow.router->get_connection_state(flow.get_next_request());
     if (state == CloseMonitor::State::kOpen) return false;
     // A request that crosses between workers can arrive after the cancellation of its connection.
     if (state == CloseMonitor::State::kClosed) flow.router->block_connection(request.connection);
