@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks shard_log.pml with Spin: no violation with every rule, and a violation without each one."""
+"""Checks the models with Spin: no violation with every rule, and a violation without each one."""
 
 import argparse
 import os
@@ -30,6 +30,7 @@ class Search:
     restarts: int = 0
     vacancies: int = 0
     removed_rule: str = ""
+    model: str = "shard_log.pml"
 
     def get_definitions(self) -> list[str]:
         values = dict(zip(("SLOTS", "DATA_FRAGMENTS", "WRITE_QUORUM", "FENCE_QUORUM"), self.geometry))
@@ -39,6 +40,11 @@ class Search:
             values[f"WITHOUT_{self.removed_rule}"] = 1
         return [f"-D{name}={value}" for name, value in values.items()]
 
+
+COMMIT_RULES = (
+    "DurableOnWriteQuorum", "CommitOnFenceQuorum", "CountOnlyLaterBatches", "IgnoreResentRecords", "IgnoreRefusals",
+    "ForgetReplacedMember",
+)
 
 # The bounds of each search without a rule lie within those of a search with every rule, in one of the lists.
 QUICK_SEARCHES = [
@@ -64,6 +70,7 @@ QUICK_SEARCHES = [
     Search(CODED, sequences=2, removed_rule="CommitInOrder"),
     Search(CODED, updates=1, removed_rule="RootCommittedOnQuorum"),
     Search(CODED, updates=1, removed_rule="TrimOnlyOnCommittedRoot"),
+    *(Search(PRODUCTION, restarts=1, removed_rule=rule, model="commit_rule.pml") for rule in ("", *COMMIT_RULES)),
 ]
 
 FULL_SEARCHES = [
@@ -86,7 +93,7 @@ def run_verifier(search: Search, hash_bits: int) -> str:
     optimization = "-O0" if search.removed_rule and search.restarts < 2 else "-O2"
     # -o1 and -o2 keep variables that Spin takes for dead. Every step is global, so partial order reduction is useless.
     commands = [
-        ["spin", *search.get_definitions(), "-o1", "-o2", "-a", "shard_log.pml"],
+        ["spin", *search.get_definitions(), "-o1", "-o2", "-a", search.model],
         ["gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DHC4", "-DMEMLIM=16384", "-o", "pan", "pan.c"],
         ["./pan", "-n", f"-w{hash_bits}"],
     ]
@@ -105,7 +112,7 @@ def check_search(search: Search, hash_bits: int) -> bool:
     is_expected = has_violation if search.removed_rule else is_complete
     state_count = re.findall(r"(\S+) states, stored", output)[0]
     print(f"{'ok' if is_expected else 'FAILED'}: {'violation' if has_violation else 'no violation'} in {state_count} "
-          f"states: {' '.join(search.get_definitions())}", flush=True)
+          f"states: {' '.join(search.get_definitions())} {search.model}", flush=True)
     if not is_expected:
         print(output)
     return is_expected

@@ -14,6 +14,7 @@ enum class Rule {
     kFlushBeforeReplacingMember,
     kStallBeyondFailureBudget,
     kCommitOnFenceQuorum,
+    kCountOnlyLaterBatches,      // A part of kCommitOnFenceQuorum.
     kTakeoverNeverCreatesShard,  // Takeover has no such code to enable, so the test schedule creates the shard.
     kFenceQuorum,
     kTakeoverOnFenceQuorumOfSlots,
@@ -112,6 +113,7 @@ enum class Rule {
 inline Rule disabled_rule = Rule::kNone;
 // Two rules would hide the removal of others that fence a shard or count its drives, so they are removed with any rule.
 inline bool is_rule_enabled(Rule rule) {
+    if (disabled_rule == Rule::kCountOnlyLaterBatches) return rule != disabled_rule;
     const bool hides_others = rule == Rule::kConfirmViewBeforeReply || rule == Rule::kCommitOnFenceQuorum;
     return hides_others ? disabled_rule == Rule::kNone : rule != disabled_rule;
 }

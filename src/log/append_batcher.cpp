@@ -82,6 +82,7 @@ bool AppendBatcher::is_behind_schedule() const {
 
 void AppendBatcher::send_batch() {
     const Instant previous_batch_time = std::exchange(batch_time_, executor_.get_time());
+    ++batch_number_;
     rank_slots();
     const std::optional<size_t> size_limit = find_size_limit();
     std::optional<Instant> oldest_send_time;
@@ -195,7 +196,7 @@ bool AppendBatcher::take_resend_budget(size_t size) {
     return true;
 }
 
-void AppendBatcher::add_record(const Record& record, SlotMask slots) {
+void AppendBatcher::add_record(const Record& record, SlotMask slots, bool is_resend) {
     if (slots == 0) return;
     planned_records_.push_back({&record, slots});
     const RecordHeader& header = record.header;
@@ -203,6 +204,7 @@ void AppendBatcher::add_record(const Record& record, SlotMask slots) {
         if (!has_slot(slots, slot)) continue;
         Request& request = targets_[slot].next_append;
         request.size += get_fragment_size(header);
+        request.has_new_record |= !is_resend;
         if (request.runs.empty() || request.runs.back().owner.shard != header.shard ||
             request.runs.back().first + request.runs.back().count != header.sequence) {
             request.runs.push_back({{header.shard, header.epoch}, header.sequence});
@@ -218,9 +220,9 @@ void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask s
     }
 }
 
-void AppendBatcher::add_device_probe(ShardEpoch owner, Sequence last_sequence, SlotMask slots) {
+void AppendBatcher::add_device_probe(ShardEpoch owner, SlotMask slots) {
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        if (has_slot(slots, slot)) targets_[slot].next_probe.runs.push_back({owner, last_sequence});
+        if (has_slot(slots, slot)) targets_[slot].next_probe.runs.push_back({owner});
     }
 }
 
@@ -275,6 +277,7 @@ void AppendBatcher::send_probe(size_t slot) {
 
 uint64_t AppendBatcher::track_request(Target& target, Request& request) {
     request.send_time = batch_time_;
+    request.batch_number = batch_number_;
     if (target.unanswered_count++ == 0) target.progress_time = batch_time_;
     if (target.unanswered_size == 0 && request.size > 0) target.append_progress_time = batch_time_;
     target.unanswered_size += request.size;
@@ -295,6 +298,7 @@ void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& messa
         const auto reply = channel.parse_body<Append::Reply>(message);
         if (!reply) return;
         complete_request(slot, request, true, reply->rejections);
+        report_device_write(slot, request);
     } else if (request.size == 0) {
         const auto reply = channel.parse_body<ConfirmEpochs::Reply>(message);
         if (!reply) return;
@@ -310,6 +314,8 @@ void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& messa
         // A refusal says nothing about the device.
         if (!reply->is_log_full) target.min_latency = std::min(latency, target.min_latency + kMinLatencyGrowth);
         complete_request(slot, request, !reply->is_log_full, reply->rejections);
+        if (request.has_new_record && !reply->is_log_full && reply->rejections.empty())
+            report_device_write(slot, request);
     }
     request.is_answered = true;
     --target.unanswered_count;
@@ -329,12 +335,14 @@ void AppendBatcher::complete_request(size_t slot, const Request& request, bool i
             queue->on_rejection(*rejection);
         } else if (run.count > 0) {
             queue->on_append_result(slot, run.first, run.count, is_successful);
-        } else if (is_successful && request.is_probe) {
-            queue->on_device_probed(slot, run.first);
-        } else if (is_successful) {
+        } else if (is_successful && !request.is_probe) {
             queue->on_epoch_confirmed(slot, run.first);
         }
     }
+}
+
+void AppendBatcher::report_device_write(size_t slot, const Request& request) {
+    for (RecordQueue* queue : queues_) queue->on_device_write(slot, request.batch_number);
 }
 
 void AppendBatcher::on_report(size_t slot) {

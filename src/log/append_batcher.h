@@ -28,6 +28,7 @@ public:
     // True if the worker is too busy to send its batches on time.
     bool is_behind_schedule() const;
     SlotMask get_slow_slots() const { return slow_drives_.get_slow_slots(); }
+    uint64_t get_next_batch_number() const { return batch_number_ + 1; }
 
     // The rest is for RecordQueue::plan_batch.
     Instant get_batch_time() const { return batch_time_; }
@@ -47,15 +48,14 @@ public:
     // Limits the rate of resends, so that they cannot feed an overload.
     bool take_resend_budget(size_t size);
     // `record` must stay valid until plan_batch has returned for every queue.
-    void add_record(const Record& record, SlotMask slots);
+    void add_record(const Record& record, SlotMask slots, bool is_resend);
     // An urgent check never waits for a log device.
     void add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent);
     // An epoch check that each drive answers only after a write to its log device.
-    void add_device_probe(ShardEpoch owner, Sequence last_sequence, SlotMask slots);
+    void add_device_probe(ShardEpoch owner, SlotMask slots);
 
 private:
-    // Consecutive records of one shard, or with `count` 0, the epoch check whose round is `first`, or the probe
-    // that follows record `first`.
+    // Consecutive records of one shard, or with `count` 0, the epoch check whose round is `first`, or a probe.
     struct Run {
         ShardEpoch owner;
         uint64_t first = 0;
@@ -65,8 +65,10 @@ private:
         absl::InlinedVector<Run, 4> runs;
         size_t size = 0;  // 0 if there are only epoch checks.
         Instant send_time;
+        uint64_t batch_number = 0;
         bool is_answered = false;
         bool is_probe = false;
+        bool has_new_record = false;  // A drive answers a duplicate without a write to its log device.
     };
     struct Target {
         Request next_append;
@@ -104,6 +106,7 @@ private:
     uint64_t track_request(Target& target, Request& request);
     void complete_request(size_t slot, const Request& request, bool is_successful,
                           const std::vector<ShardPromise>& rejections);
+    void report_device_write(size_t slot, const Request& request);
     RecordQueue* find_queue(ShardEpoch owner) const;
 
     Executor& executor_;
@@ -115,6 +118,7 @@ private:
     SlotMask lagging_slots_ = 0;
     SlotMask silent_slots_ = 0;
 
+    uint64_t batch_number_ = 0;
     Instant batch_time_;
     absl::InlinedVector<uint8_t, kDriveGroupSize> ranking_;
     size_t rotation_ = 0;

@@ -24,7 +24,7 @@ void RecordQueue::append(Record record) {
     record.header.sequence = commit_sequence_ + record.header.commit_distance;
     uncommitted_size_ += get_fragment_size(record.header);
     unsent_size_ += get_fragment_size(record.header);
-    records_.push_back({std::move(record)});
+    records_.push_back({std::move(record), batcher_.get_next_batch_number()});
     checked_full_slots_ = 0;
     batcher_.schedule_batch();
 }
@@ -37,7 +37,7 @@ Future<> RecordQueue::confirm_epoch() {
 
 void RecordQueue::set_member(size_t slot, Member member) {
     members_[slot] = member;
-    confirmed_rounds_[slot] = probed_sequences_[slot] = 0;
+    confirmed_rounds_[slot] = written_batch_numbers_[slot] = 0;
     for (PendingRecord& pending : records_) {
         pending.sent_slots &= ~get_slot_bit(slot);
         pending.holding_slots &= ~get_slot_bit(slot);
@@ -54,7 +54,7 @@ void RecordQueue::update_voters() {
         has_lost_sends_ = true;
         batcher_.schedule_batch();
     }
-    commit_durable_records();  // Another shard's append can have found a log full.
+    commit_durable_records();
 }
 
 std::optional<Instant> RecordQueue::plan_batch(size_t size_limit) {
@@ -94,7 +94,7 @@ void RecordQueue::plan_resends(SlotMask candidates) {
             if (slots != 0 && !batcher_.take_resend_budget(size)) continue;
         }
         pending.sent_slots |= slots;
-        batcher_.add_record(pending.record, slots);
+        batcher_.add_record(pending.record, slots, /*is_resend=*/true);
     }
 }
 
@@ -108,7 +108,7 @@ void RecordQueue::plan_new_records(SlotMask candidates, size_t size_limit) {
         unsent_size_ -= get_fragment_size(pending.record.header);
         pending.send_time = batcher_.get_batch_time();
         pending.sent_slots = slots;
-        batcher_.add_record(pending.record, slots);
+        batcher_.add_record(pending.record, slots, /*is_resend=*/false);
     }
 }
 
@@ -137,8 +137,7 @@ void RecordQueue::plan_full_log_check() {
     if (records_.empty() || unchecked_slots == 0) return;
     const SlotMask slots = batcher_.choose_slots(unchecked_slots, kDriveGroupSize);
     checked_full_slots_ |= slots;
-    const Sequence last_sequence = records_.back().record.header.sequence;
-    batcher_.add_device_probe(owner_, last_sequence, slots);
+    batcher_.add_device_probe(owner_, slots);
 }
 
 // Returns when the oldest waiter's check was last sent.
@@ -159,14 +158,16 @@ void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t 
 }
 
 // The fifth answer shows that at most two drives had failed, which their heartbeats would show only after a timeout.
+// It need not be for this record, so a slow device write delays no commit while batches rotate over the drives.
 bool RecordQueue::is_durable(const PendingRecord& pending) const {
+    if (count_slots(pending.holding_slots) < (is_rule_enabled(Rule::kDurableOnWriteQuorum) ? kWriteQuorum : 2))
+        return false;
+    const uint64_t min_batch_number = is_rule_enabled(Rule::kCountOnlyLaterBatches) ? pending.next_batch_number : 1;
     SlotMask working_slots = pending.holding_slots;
-    for (SlotMask slots = voters_ & batcher_.get_full_slots(); slots != 0; slots &= slots - 1) {
-        const size_t slot = std::countr_zero(slots);
-        if (probed_sequences_[slot] >= pending.record.header.sequence) working_slots |= get_slot_bit(slot);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if (written_batch_numbers_[slot] >= min_batch_number) working_slots |= get_slot_bit(slot);
     }
-    return count_slots(pending.holding_slots) >= (is_rule_enabled(Rule::kDurableOnWriteQuorum) ? kWriteQuorum : 2) &&
-           (count_slots(working_slots) >= kFenceQuorum || !is_rule_enabled(Rule::kCommitOnFenceQuorum));
+    return count_slots(working_slots) >= kFenceQuorum || !is_rule_enabled(Rule::kCommitOnFenceQuorum);
 }
 
 void RecordQueue::commit_durable_records() {
@@ -196,8 +197,9 @@ void RecordQueue::on_epoch_confirmed(size_t slot, uint64_t round) {
     }
 }
 
-void RecordQueue::on_device_probed(size_t slot, Sequence last_sequence) {
-    probed_sequences_[slot] = std::max(probed_sequences_[slot], last_sequence);
+void RecordQueue::on_device_write(size_t slot, uint64_t batch_number) {
+    if (records_.empty() || !has_slot(voters_, slot)) return;
+    written_batch_numbers_[slot] = std::max(written_batch_numbers_[slot], batch_number);
     commit_durable_records();
 }
 

@@ -1,7 +1,7 @@
 // The uncommitted records and the open epoch checks of one shard under one epoch.
 //
 // Invariant: a record commits only after every earlier record, when kWriteQuorum members hold it, kFenceQuorum
-// members hold it or have full logs and have answered a later probe, and while that many respond. Only a drive that
+// members hold it or have written a later batch to their log devices, and while that many respond. Only a drive that
 // is the root's member for its slot is sent a record or a check.
 #pragma once
 
@@ -60,12 +60,14 @@ public:
     void update_voters();
     void on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored);
     void on_epoch_confirmed(size_t slot, uint64_t round);
-    void on_device_probed(size_t slot, Sequence last_sequence);
+    // The drive's log device has completed a write for a request of that batch, of any shard.
+    void on_device_write(size_t slot, uint64_t batch_number);
     void on_rejection(const ShardPromise& promise) { listener_.on_rejection(promise); }
 
 private:
     struct PendingRecord {
         Record record;
+        uint64_t next_batch_number = 0;  // At its arrival.
         Instant send_time;
         SlotMask sent_slots = 0;  // Those that hold it, or have yet to answer.
         SlotMask holding_slots = 0;
@@ -104,8 +106,8 @@ private:
     Instant check_time_;   // Of the last round for the waiters.
     Instant repeat_time_;  // Of the last overdue round.
     std::array<uint64_t, kDriveGroupSize> confirmed_rounds_{};
-    std::array<Sequence, kDriveGroupSize> probed_sequences_{};  // The last record that preceded an answered probe.
-    SlotMask checked_full_slots_ = 0;                           // Those that were sent a probe after the last append.
+    std::array<uint64_t, kDriveGroupSize> written_batch_numbers_{};  // The highest of each member.
+    SlotMask checked_full_slots_ = 0;  // Those that were sent a probe after the last append.
 };
 
 }  // namespace vdarray

@@ -348,6 +348,8 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(FlushBeforeReplacingMember), linearizability, {replace_two_holders_then_miss_the_others}),
         make_directed(RULE(StallBeyondFailureBudget), "stall beyond the budget", {write_with_three_drives_down}),
         make_directed(RULE(CommitOnFenceQuorum), "stall beyond the budget", {write_with_three_hung_log_devices}),
+        make_directed(RULE(CountOnlyLaterBatches), "stall beyond the budget",
+                      {hang_three_log_devices_with_replies_in_flight}),
         make_directed(RULE(TakeoverNeverCreatesShard), linearizability,
                       {.steps = lose_every_log_of_the_second_drive_group, .shard_count = 4, .drive_group_count = 2}),
         make_random(RULE(FenceQuorum), linearizability),

@@ -51,4 +51,18 @@ void write_with_three_hung_log_devices(Script& script) {
     script.set_log_latency(50us);
 }
 
+void hang_three_log_devices_with_replies_in_flight(Script& script) {
+    RecordedConnection* connection = script.connect(0);
+    size_t range_index = 0;
+    for (const Duration latency : {150ms, 10'000ms}) {
+        for (const size_t drive : {0, 1, 2})
+            script.scenario.array.drives[drive].device.latency = {.minimum = latency, .maximum = latency};
+        script.start_write(connection, range_index++);
+    }
+    script.wait_for(Script::kStepTimeout);
+    if (is_last_request_complete(script, 0))
+        script.context.abort_run("stall beyond the budget", "the reply to an earlier append committed a write");
+    script.set_log_latency(50us);
+}
+
 }  // namespace vdarray

@@ -141,6 +141,10 @@ TEST(FailureBudgetTest, NoWriteIsAcknowledgedBeforeAThirdFailureIsDetected) {
     expect_success({write_with_three_hung_log_devices});
 }
 
+TEST(FailureBudgetTest, ReplyToAnEarlierAppendDoesNotShowAWorkingDevice) {
+    expect_success({hang_three_log_devices_with_replies_in_flight});
+}
+
 TEST(FailureBudgetTest, FailedDriveWithAFullLogDoesNotCountAsWorking) {
     const auto steps = [](Script& script) {
         RecordedConnection* connection = script.connect(0);

@@ -32,6 +32,8 @@ public:
         return std::exchange(latencies_, {});
     }
 
+    Duration get_last_acknowledged_start_time() const { return last_acknowledged_start_time_; }
+
 private:
     Task<> run_arrivals() {
         for (uint64_t index = 0;; ++index) {
@@ -45,11 +47,13 @@ private:
         const Duration start_time = context_.get_time();
         EXPECT_EQ((co_await connection.submit({BlockOperation::kWrite, offset, kBlockSize})).status(), Status());
         latencies_.push_back(context_.get_time() - start_time);
+        last_acknowledged_start_time_ = std::max(last_acknowledged_start_time_, start_time);
     }
 
     RunContext& context_;
     std::vector<RecordedConnection*> connections_;
     std::vector<Duration> latencies_;
+    Duration last_acknowledged_start_time_{};
     TaskScope tasks_;
 };
 
@@ -106,6 +110,37 @@ TEST(WriteLatencyTest, HungLogDeviceOfADriveThatAnswersEpochChecksDelaysNoWrite)
         const std::vector<Duration> latencies = load.take_latencies();
         EXPECT_LE(latencies.at(latencies.size() * 99 / 100) / 1us, 1000);
         EXPECT_LE(latencies.back() / 1us, 3000);
+    });
+}
+
+TEST(WriteLatencyTest, SlowWriteOfOneLogDeviceDoesNotDelayItsRecords) {
+    run_steps([](Script& script) {
+        WriteLoad load(script, 0);
+        const auto measure_p99 = [&] {
+            load.take_latencies();
+            script.wait_for(150ms);
+            const std::vector<Duration> latencies = load.take_latencies();
+            return latencies.at(latencies.size() * 99 / 100);
+        };
+        const Duration expected_p99 = measure_p99() + script.context.config.log.batch_interval;
+        for (SimulatedDrive& drive : script.scenario.array.drives) {
+            drive.device.latency.spike_probability = 0.005;
+            drive.device.latency.spike_maximum = 2ms;
+        }
+        EXPECT_LE(measure_p99() / 1us, expected_p99 / 1us);
+    });
+}
+
+TEST(WriteLatencyTest, ThirdHungLogDeviceStopsAllLaterWritesUnderLoad) {
+    run_steps([](Script& script) {
+        const WriteLoad load(script, 0);
+        for (const size_t drive : {0, 1, 2}) {
+            const Duration failure_time = script.context.get_time();
+            script.scenario.array.drives[drive].device.latency = {.minimum = 1s, .maximum = 1s};
+            script.wait_for(50ms);
+            EXPECT_EQ(load.get_last_acknowledged_start_time() >= failure_time, drive < 2) << "drive " << drive;
+        }
+        script.set_log_latency(kLogLatency.minimum);
     });
 }
 
