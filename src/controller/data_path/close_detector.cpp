@@ -18,6 +18,10 @@ size_t CloseDetector::get_index(VolumeId volume, uint64_t region) {
     return (volume * kMultiplier + region) * kMultiplier >> (64 - kIndexBitCount);
 }
 
+void CloseDetector::prefetch_region(const IoRequest& request) const {
+    __builtin_prefetch(&last_accesses_[get_index(request.volume, request.offset / kRegionSize)]);
+}
+
 CloseMonitor::State CloseDetector::get_connection_state(const RoutedRequest& request, Instant now) const {
     CloseMonitor& monitor = *request.io.close_monitor;
     const std::optional<CloseMonitor::Query> last_query = monitor.get_last_open_query();

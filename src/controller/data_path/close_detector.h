@@ -12,8 +12,9 @@ class CloseDetector {
 public:
     // Bounds the work for a closed connection, as after a pause of the process. The order of writes does not depend on
     // it.
-    static constexpr Duration kMaxResultAge = 20ms;
+    static constexpr Duration kMaxResultAge = 50ms;
 
+    void prefetch_region(const IoRequest& request) const;
     // Returns the state of the close monitor of `request`, for its next piece.
     CloseMonitor::State get_connection_state(const RoutedRequest& request, Instant now) const;
     // Call for each piece that the shard's owner receives. A piece with a close monitor requires that

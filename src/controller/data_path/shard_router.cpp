@@ -36,6 +36,7 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Req
       next_partial_write_token_(runtime.random.generate_id() / 2) {}
 
 void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
+    close_detector_.prefetch_region(request);
     auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), executor_->get_time());
     // The writes that a barrier holds must not delay its release.
     if (is_control_operation(routed->io.operation)) return start_piece(routed, {});
@@ -166,9 +167,9 @@ bool ShardRouter::can_start_piece(const Flow& flow) const {
 }
 
 // Only the router of the owner's controller knows of every access.
-CloseMonitor::State ShardRouter::get_connection_state(const RoutedRequest& request) const {
+CloseMonitor::State ShardRouter::get_connection_state(const RoutedRequest& request, Instant now) const {
     const bool is_owner_local = owner_epoch_ != Epoch{} && owner_epoch_.get_controller() == controller_;
-    return is_owner_local ? close_detector_.get_connection_state(request, executor_->get_time())
+    return is_owner_local ? close_detector_.get_connection_state(request, now)
                           : request.io.close_monitor->query_state();
 }
 

@@ -54,7 +54,7 @@ public:
     // If this returns false, a piece in that direction is open, or the next request is about to be removed.
     bool can_start_piece(const Flow& flow) const;
     // `request` must have a close monitor.
-    CloseMonitor::State get_connection_state(const RoutedRequest& request) const;
+    CloseMonitor::State get_connection_state(const RoutedRequest& request, Instant now) const;
     // Sends the next piece of `request`. If that has a close monitor, get_connection_state must just have returned
     // kOpen.
     void start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge);

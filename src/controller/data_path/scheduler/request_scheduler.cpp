@@ -249,7 +249,7 @@ void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) 
             direction.backlogged.flows.push_back(&flow);
         } else if (flow.open_cost >= kMaxBurstOpenCost) {
             block_flow(flow);
-        } else if (try_to_start_piece(flow)) {
+        } else if (try_to_start_piece(flow, now)) {
             surges_.record_sparse_piece(count_open_sparse_pieces());
             if (!flow.key.is_mutation && !limits_.is_limited(flow)) surges_.record_read_delay(delay, now);
             credit = is_burst ? credit - cost : std::min(credit + cost / kCostPerBurstCredit, kMaxBurstCredit);
@@ -278,7 +278,7 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
         }
         const uint32_t cost = flow.get_next_cost();
         const bool is_bulk = is_bulk_transfer(&flow);
-        if (try_to_start_piece(flow)) {
+        if (try_to_start_piece(flow, now)) {
             ++step_piece_count;
             if (is_bulk) direction.bulk_start_time = now;
             flow.deficit -= cost;
@@ -293,10 +293,10 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
     }
 }
 
-bool RequestScheduler::try_hold_for_close(const Flow& flow) {
+bool RequestScheduler::try_hold_for_close(const Flow& flow, Instant now) {
     const IoRequest& request = flow.get_next_request().io;
     if (!request.close_monitor) return false;
-    const CloseMonitor::State state = flow.router->get_connection_state(flow.get_next_request());
+    const CloseMonitor::State state = flow.router->get_connection_state(flow.get_next_request(), now);
     if (state == CloseMonitor::State::kOpen) return false;
     // A request that crosses between workers can arrive after the cancellation of its connection.
     if (state == CloseMonitor::State::kClosed) flow.router->block_connection(request.connection);
@@ -310,10 +310,10 @@ bool RequestScheduler::try_hold_for_close(const Flow& flow) {
     return true;
 }
 
-bool RequestScheduler::try_to_start_piece(Flow& flow) {
+bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
     const Flow::Entry& entry = flow.entries.front();
     const bool is_mutation = flow.key.is_mutation;
-    if (!flow.router->can_start_piece(flow) || try_hold_for_close(flow)) {
+    if (!flow.router->can_start_piece(flow) || try_hold_for_close(flow, now)) {
         block_flow(flow);
         return false;
     }

@@ -73,9 +73,9 @@ private:
     void dispatch_sparse_flows(Direction& direction, Instant now);
     void dispatch_backlogged_flows(Direction& direction, Instant now);
     // If this returns false, `flow` is in `blocked_flows_`, `overlapping_flows_` or `limits_`.
-    bool try_to_start_piece(Flow& flow);
+    bool try_to_start_piece(Flow& flow, Instant now);
     // Returns true if the client of the next request has closed its connection. Blocked flows are then retried soon.
-    bool try_hold_for_close(const Flow& flow);
+    bool try_hold_for_close(const Flow& flow, Instant now);
     void resume_overlapping_flows(uint64_t arrival_number);
     void set_wake_time(Instant time);
 
