@@ -100,11 +100,14 @@ bool ConnectionPool::try_charge(ClientConnection& connection, const Reservation&
     const BudgetAccount account = reservation.account;
     const size_t charge = reservation.get_charge();
     const ChargeTable& own_charges = connection.charges_;
-    const size_t connection_charge = own_charges.get_charge(account) + connection.output_charge_;
-    const size_t limit = kMaxConnectionCharge + (reservation.is_small_transfer() ? kSmallTransferReserve : 0);
+    const auto has_shared_budget = [&] {
+        const size_t connection_charge = own_charges.get_charge(account) + connection.output_charge_;
+        const size_t limit = kMaxConnectionCharge + (reservation.is_small_transfer() ? kSmallTransferReserve : 0);
+        return (connection_charge < limit && !is_budget_exhausted(charges_, account, charge)) ||
+               can_use_overdue_reserve(charges_, reservation, connection_charge);
+    };
     if (own_charges.get_direction_charge(account) + connection.output_charge_ + charge <= kGuaranteedCharge ||
-        (connection_charge < limit && !is_budget_exhausted(charges_, account, charge)) ||
-        can_use_overdue_reserve(charges_, reservation, connection_charge)) {
+        has_shared_budget()) {
         add_charge(connection, account, charge);
         return true;
     }

@@ -3,7 +3,7 @@
 namespace vdarray {
 
 void LostSectorSet::update_sectors(const VolumeRange& range, bool is_lost) {
-    if (range.length == 0) return;
+    if (range.length == 0 || (!is_lost && blocks_.empty())) return;
     const KeyRange keys = range.get_overlapped_keys();
     if (is_lost) {
         for (BlockKey key = keys.begin; key < keys.end; ++key) blocks_[key] |= range.get_sectors(key);
