@@ -9,7 +9,7 @@ namespace vdarray {
 
 class MarkerGate {
 public:
-    MarkerGate(Executor& executor, Callback<const PieceId&, IoResult> deliver_result)
+    MarkerGate(Executor& executor, Callback<const PieceId&, IoResult&&> deliver_result)
         : deliver_result_(std::move(deliver_result)), timer_(executor) {}
 
     // `sequence` is the last one before the marker. `timeout` starts with the first withheld result.
@@ -17,7 +17,7 @@ public:
     // Returns false if the timeout has already opened the gate.
     bool open();
     // Delivers `result`, which can depend on the records up to `sequence`, now or when the gate opens.
-    void pass_result(Sequence sequence, const PieceId& id, IoResult result) {
+    void pass_result(Sequence sequence, const PieceId& id, IoResult&& result) {
         if (sequence <= marker_sequence_) return deliver_result_(id, std::move(result));
         withheld_results_.emplace_back(id, std::move(result));
         if (!timer_.is_pending()) timer_.start(timeout_, [this] { open(); });
@@ -26,7 +26,7 @@ public:
 private:
     static constexpr Sequence kNoMarker = UINT64_MAX;
 
-    Callback<const PieceId&, IoResult> deliver_result_;
+    Callback<const PieceId&, IoResult&&> deliver_result_;
     Sequence marker_sequence_ = kNoMarker;
     Duration timeout_{};
     std::vector<std::pair<PieceId, IoResult>> withheld_results_;

@@ -92,7 +92,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       barrier_(executor_, log_.get_queue(), [this] { admit_waiting_pieces(); }),
       failed_reads_(executor_),
       marker_gate_(executor_,
-                   [this](const PieceId& id, IoResult result) {
+                   [this](const PieceId& id, IoResult&& result) {
                        if (id.is_mutation) return report_mutation_result(id, std::move(result));
                        listener_.on_piece_result(id, std::move(result));
                    }),
@@ -186,7 +186,7 @@ void ShardOwner::start_pieces(std::vector<Piece> pieces) {
     for (Piece& piece : pieces) start_piece(std::move(piece));
 }
 
-void ShardOwner::start_piece(Piece piece) {
+void ShardOwner::start_piece(Piece&& piece) {
     if (is_control_operation(piece.request.operation)) return tasks_.spawn(serve_control_request(std::move(piece)));
     load_.record_piece(piece);
     if (!are_mutations_waiting()) record_mutation_progress();
@@ -246,7 +246,7 @@ void ShardOwner::admit_waiting_pieces() {
     admission_timer_.start(kAdmissionRetryInterval, [this] { admit_waiting_pieces(); });
 }
 
-void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
+void ShardOwner::report_mutation_result(const PieceId& id, IoResult&& result) {
     if (id.is_mutation && result.status != IoStatus::kCancelled && result.status != IoStatus::kNeedsConfirmation)
         record_mutation_progress();
     result.local_mutation_count = confirmations_.get_local_mutation_count();

@@ -86,14 +86,14 @@ private:
     double get_backpressure() const;
     // Returns false, and leaves `piece` unchanged, if it has to wait.
     bool try_to_admit(Piece& piece);
-    void start_piece(Piece piece);
+    void start_piece(Piece&& piece);
     void start_pieces(std::vector<Piece> pieces);
     void cancel_waiting_piece(const PieceId& id);
     void add_early_result(const PieceId& id, IoResult result);
     bool are_mutations_waiting() const;
     void record_mutation_progress();
     void admit_waiting_pieces();
-    void report_mutation_result(const PieceId& id, IoResult result);
+    void report_mutation_result(const PieceId& id, IoResult&& result);
     const BackgroundThread& select_background_thread();
     bool depends_on_unrepaired_record(const IoRequest& request) const;
     std::optional<IoResult> find_early_result(const Piece& piece);
