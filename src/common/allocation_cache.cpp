@@ -85,6 +85,7 @@ void* AllocationCache::take_block(size_t size) {
         return stack != nullptr ? stack->pop_block() : nullptr;
     }
     list->total_size -= size;
+    __builtin_prefetch(list->head->next);  // Payloads can have evicted it since it was freed.
     return std::exchange(list->head, list->head->next);
 }
 
