@@ -59,19 +59,20 @@ const std::vector<VolumeDataset>& ShardDatasets::list_damaged_datasets(const Cat
 
 void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size) {
     const VersionTree& tree = *catalog.version_tree;
-    const std::set<FamilyId> families = list_families(catalog, shard_);
+    if (std::exchange(families_catalog_version_, catalog.version) != catalog.version)
+        families_ = list_families(catalog, shard_);
     // An earlier owner can have had a later catalog.
     std::vector<VolumeDataset> snapshots = retained_.list_snapshots();
     std::erase_if(snapshots, [&](VolumeDataset dataset) { return tree.can_resolve_dataset(dataset); });
     RetainedHeads heads{.branch_limit = catalog.branches.next_branch_id};
-    for (const VolumeDataset dataset : list_datasets(tree, families)) {
+    for (const VolumeDataset dataset : list_datasets(tree, families_)) {
         if (is_dataset_damaged(dataset)) continue;
         if (!dataset.is_head()) snapshots.push_back(dataset);
         if (dataset.is_head() && dataset.branch >= kFirstDerivedBranchId)
             heads.derived_branches.push_back(dataset.branch);
     }
     std::ranges::sort(heads.derived_branches);
-    for (const FamilyId family : families) {
+    for (const FamilyId family : families_) {
         const BranchId branch = get_first_branch(family);
         if (tree.find_dataset({branch}) == nullptr || damaged_heads_.contains(branch))
             heads.omitted_first_branches.push_back(branch);

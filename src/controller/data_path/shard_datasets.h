@@ -32,6 +32,9 @@ private:
     std::set<BranchId> damaged_heads_;
     mutable std::weak_ptr<const VersionTree> listed_tree_;
     mutable std::vector<VolumeDataset> damaged_datasets_;  // Of `listed_tree_`.
+    // Cached, because a scan of the catalog's volumes misses the CPU's cache for each.
+    std::set<FamilyId> families_;
+    std::optional<uint64_t> families_catalog_version_;
 };
 
 }  // namespace vdarray

@@ -469,7 +469,9 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
     ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
                      checkpoint.state.size());
     checkpoint.catalog_version = std::max(catalog_->version, highest_request_catalog_version_);
-    checkpoint.deleted_volumes = list_last_deletions(*catalog_, log_.get_root().shard);
+    if (std::exchange(deletions_catalog_version_, catalog_->version) != catalog_->version)
+        last_deletions_ = list_last_deletions(*catalog_, log_.get_root().shard);
+    checkpoint.deleted_volumes = last_deletions_;
     AppliedPieceTable applied_pieces = applied_pieces_;
     for (const RecordHeader& header : unrepaired_headers_) {
         if (header.sequence <= checkpoint.flushed_sequence) applied_pieces.add_record(header);

@@ -122,7 +122,9 @@ private:
     ConfirmationQueue confirmations_;
     CrossingWriteTable crossing_writes_;
     LoadMeter load_;
-    std::vector<VolumeId> full_volumes_;  // See PoolSpace.
+    std::vector<VolumeId> full_volumes_;    // See PoolSpace.
+    std::vector<VolumeId> last_deletions_;  // Cached for Checkpoint::deleted_volumes.
+    std::optional<uint64_t> deletions_catalog_version_;
     AccessCache access_;
     Condition catalog_changed_;
     uint64_t highest_request_catalog_version_ = 0;  // The other controller can know a new size before this worker does.
