@@ -80,8 +80,11 @@ void FitnessAssessor::assess_speed(const Observation& observation) {
     if (peer_disadvantage_time_ > AccessMonitor::kMaxDetectionSkew) is_slow_ = false;
     slow_observation_count_ = can_peer_serve && is_slower_than_peer(observation) ? slow_observation_count_ + 1 : 0;
     // Over slow links, a peer's small figure can be an outdated one from the start of the same fault.
-    const bool may_be_outdated = std::ranges::max(peer_late_percentages_) > 0 ||
-                                 observation.peer_lateness.observed_peer_percentage <= kPunctualPercentage;
+    // Pauses delay no later report, and their lateness decays too soon for the longer comparison.
+    const bool may_have_slow_links = observation.lateness.cpu_wait_percentage < kSlowPercentage;
+    const bool may_be_outdated =
+        std::ranges::max(peer_late_percentages_) > 0 ||
+        (may_have_slow_links && observation.peer_lateness.observed_peer_percentage <= kPunctualPercentage);
     const int required_count =
         may_be_outdated || observation.may_be_catching_up ? kMaxSlowObservationCount : kMinSlowObservationCount;
     if (is_slow_ || slow_observation_count_ < required_count || !observation.is_available) return;
