@@ -91,6 +91,7 @@ Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
                             options_.catalog, options_.listener},
         std::move(recovered));
     options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
+    shard.opened.notify_all();
     co_await shard.owner->wait_until_lost();
     spdlog::warn("shard {}: lost epoch {}", shard.id, shard.owner->get_epoch().get_counter());
     close(shard);
@@ -117,6 +118,10 @@ Task<> ShardHost::release(ShardId id, ReleaseMode mode) {
     Shard& shard = get_shard(id);
     const Epoch view = shard.view;
     if (mode == ReleaseMode::kEmptyLog) connect_drives(options_.catalog->topology.get_target_drive_group(id));
+    // After a power loss, the first takeover needs every drive, and the next owner may reach only a fence quorum.
+    const bool is_acquiring = !shard.owner && shard.ownership.get_task_count() > 0 && shard.problem.empty();
+    if (mode == ReleaseMode::kFlush && is_acquiring)
+        co_await shard.opened.wait_for(2 * options_.config.array.heartbeat_interval);
     if (mode != ReleaseMode::kImmediate) co_await flush(id);
     if (mode == ReleaseMode::kEmptyLog && shard.owner) {
         co_await await_either(shard.closed.wait(), start_task(shard.flushes, shard.owner->empty_log()));

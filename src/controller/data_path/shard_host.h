@@ -82,6 +82,7 @@ private:
         std::optional<LogChange> last_progress;  // Of the last owner that has closed.
         std::unique_ptr<ShardOwner> owner;
         TaskScope flushes;  // Tasks that use `owner`.
+        Condition opened;
         Condition closed;
         TaskScope ownership;  // Has a task while the shard is assigned here.
     };
