@@ -299,21 +299,25 @@ def test_no_strip_is_uploaded_after_the_route_changes_to_another_bucket(proxy, c
     assert list((tmp_path / "other").glob("*+strips+*")) == []
 
 
-def upload_root_per_listing(proxy, cluster, tmp_path, flush_counts):
-    """Stops the array. Each listing then uploads its next root, which adds segments that lack one strip each."""
+def upload_root_per_listing(proxy, cluster, tmp_path, flush_counts, options):
+    """Stops the array. Each listing then uploads its next root, which adds segments that lack one strip each.
+
+    The root is in the object that a verification with `options` reads: a manifest, or the shard's root copy.
+    """
     write_new_volume(cluster)
     shard = f"{cluster.list_volumes()['volume']['shard']:04x}"
+    root_pattern = f"*+roots+{shard}+*" if "--newest-shards" in options else "*+points+*"
     roots = []
     for flush_count in flush_counts:
         for index in range(flush_count):
             with cluster.open_volume("volume") as handle:
                 handle.pwrite(os.urandom(4 * KIB), (1 + len(roots)) * MIB + index * 4 * KIB)
             wait_for_restore_point(cluster)
-        path = max((tmp_path / "objects").glob(f"*+roots+{shard}+*"))
+        path = max((tmp_path / "objects").glob(root_pattern))
         roots.append(Request("PUT", f"/{BUCKET}/{path.name.replace('+', '/')}", body=path.read_bytes()))
         proxy.set_fault(lambda request: request.operation == "DELETE" and Response(204))
     cluster.stop()
-    for pattern in ["*+strips+0000+*", "*+strips+0007+*", f"*+roots+{shard}+*"]:
+    for pattern in ["*+strips+0000+*", "*+strips+0007+*", "*+points+*", root_pattern]:
         for path in list((tmp_path / "objects").glob(pattern)):
             proxy.forward_request(Request("DELETE", f"/{BUCKET}/{path.name.replace('+', '/')}"))
     proxy.forward_request(roots.pop(0))
@@ -325,12 +329,14 @@ def upload_root_per_listing(proxy, cluster, tmp_path, flush_counts):
     proxy.set_fault(upload_later_root)
 
 
-def test_bucket_verification_refuses_roots_that_add_segments_faster_than_it_reads(proxy, cluster, tmp_path):
-    upload_root_per_listing(proxy, cluster, tmp_path, [1, 1, 3])
-    assert "use --hold" in cluster.get_cli_error("array", "verify", "--bucket-only")
+@pytest.mark.parametrize("options", [[], ["--newest-shards"]], ids=["manifests", "root_copies"])
+def test_bucket_verification_refuses_roots_that_add_segments_faster_than_it_reads(proxy, cluster, tmp_path, options):
+    upload_root_per_listing(proxy, cluster, tmp_path, [1, 1, 3], options)
+    assert "while it was read; use --hold" in cluster.get_cli_error("array", "verify", "--bucket-only", *options)
 
 
-def test_bucket_verification_checks_the_segments_of_a_root_that_arrives_meanwhile(proxy, cluster, tmp_path):
-    upload_root_per_listing(proxy, cluster, tmp_path, [1, 1])
-    report = verify_bucket(cluster, "--quick")
+@pytest.mark.parametrize("options", [[], ["--newest-shards"]], ids=["manifests", "root_copies"])
+def test_bucket_verification_checks_the_segments_of_a_root_that_arrives_meanwhile(proxy, cluster, tmp_path, options):
+    upload_root_per_listing(proxy, cluster, tmp_path, [1, 1], options)
+    report = verify_bucket(cluster, "--quick", *options)
     assert report["missing_strip_count"] == report["segment_count"] > 1
