@@ -26,7 +26,8 @@ void restore_without_the_newest_catalog(Script& script) {
     script.wait_for(Script::kStepTimeout);
     scenario.array.crash_all(CrashMode::kKill);
     denials.clear();
-    expect_restore(scenario, /*is_flushed=*/false);
+    // A manifest has the keys of its shards, so only this mode can combine a shard with an earlier catalog.
+    expect_restore(scenario, {.source = {.uses_newest_shards = true}}, Instant::min());
 }
 
 }  // namespace
