@@ -11,4 +11,5 @@ of each operation, and lists the changes that need none.
 |---|---|
 | A check in each handler | A new route could omit it. |
 | Require a header on every change | A delayed creation destroys and exposes nothing, so its clients would break for no gain. |
+| Accept `?id=` for the deletion of an undeleted volume | Tried: it keeps its id, so a delayed request purged it. |
 | Accept `?id=` for every change of a volume | A delayed limit would still overwrite a later one. |

@@ -24,8 +24,13 @@ only 0.5 was a release build; the new one had `-O1`.
 | Plain | 152, 163, 173 | 190, 195, 163 |
 | With a generation | 150, 151, 149 | 155, 188, 181 |
 
-**What remains.** A client that ignores the missing flag can retry on an *older* connection. Its delayed write then equals the first write
-of a reconnection while the old connection's backlog is still being applied, which must succeed.
+**First attempt: fence only older connections.** A client with two open connections then lost data if its write was delayed on the newer one and it
+retried on the older. A first write is now a compare-and-swap against the writer that its handshake read, which also needs no order of handshakes.
+The cost is a closed connection: a reserve connection that opened before the first write cannot write, and neither can a reconnection
+whose predecessor's very first write arrives before its own. The table above was measured before this change.
+
+**What remains.** A connection opens while another is already the writer, its first write is delayed, and the client retries on that writer. The delayed
+write then equals the first write of a reconnection while the old connection's backlog is still being applied, which must succeed.
 
 **A payload that imitates `NBD_CMD_DISC`** kept a closed connection's writes, because only the last 28 bytes of its input were examined.
 `request_scanner.h` follows the headers instead.

@@ -24,5 +24,11 @@ that they do not, and now connects before it copies the devices. Sessions at fir
 400 connections made a nearly full catalog refuse `volume create`. They now use the space above that limit. New entries leave 8 bytes per
 volume and 2 per host, because tagged fields grow when a grant is revoked or a volume deleted.
 
+**Wrong guesses.** Snapshots had no sessions, because their clients cannot write; a reconnecting backup could then read half of the next snapshot
+of that name. The sessions of `NAME?id=ID` were erased when the volume lost its name, so an undeletion or a second rename admitted a revoked client.
+
+**Cost of short connections.** On an idle `dev` array with the stand-in, 2,136 connections that each read once in 5 s made controller 0 send 4,255 PUTs and 8,523
+GETs and publish 25 restore points, against 8, 35 and 1 without them. The uploads are serial, so a real bucket's latency bounds their rate.
+
 **What remains.** With 3 failed drives in drive group 0, reads must work but the catalog cannot change. A session is then stored when a
 drive returns, and is lost if its controller exits first. A client that last connected before the upgrade from 0.5 has no session.

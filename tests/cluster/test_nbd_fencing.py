@@ -1,4 +1,4 @@
-"""The first write of an exclusive host's NBD connection fences the host's older connections."""
+"""The first write of an exclusive host's NBD connection fences the host's other open connections."""
 
 import contextlib
 import os
