@@ -244,15 +244,14 @@ def test_a_restore_without_hold_keeps_the_deletions_in_a_held_catalog(make_clust
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     cluster.run_cli("volume", "create", VOLUMES[0], "--size", "64MiB")
     contents[VOLUMES[0]] = os.urandom(DATA_SIZE)
     cluster.write_volume(VOLUMES[0], contents[VOLUMES[0]])
-    cluster.set_bucket_denials([])
-    wait_until_holds_are_active(cluster)
-    wait_until_restorable(cluster)
+    cluster.stop()  # The hold is taken again, so its catalog has the deletion.
+    wait_until_holds_are_active(cluster.start())
     cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/roots/ffff/"):
+    for path in list_objects(cluster, f"{array_id}/roots/ffff/") + list_objects(cluster, f"{array_id}/points/"):
         path.unlink()
     run_restore(replace_nodes(cluster))
     verify_volumes(cluster.start(), contents)
@@ -266,7 +265,7 @@ def test_a_group_keeps_its_shard_while_a_pending_hold_has_its_deleted_volumes(cl
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{cluster.get_status()['array_id']}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
     for volume in ["ungrouped", "first"]:
-        cluster.run_cli("volume", "delete", volume, "--force")
+        cluster.run_cli("volume", "delete", volume, "--force", "--purge")
     cluster.create_volumes("second", group="database")
     assert cluster.list_volumes()["second"]["shard"] == shard
 
@@ -277,7 +276,7 @@ def test_a_pending_hold_is_taken_again_after_a_restart(make_cluster):
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
     qualified_name = cluster.run_json("array", "holds")[0]["qualified_name"]
     contents = write_volumes(cluster)
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     cluster.stop()
     cluster.start()
     wait_until_holds_are_active(cluster)
@@ -342,7 +341,7 @@ def test_a_partial_hold_restores_the_volumes_without_a_lost_segment(make_cluster
     assert [hold["state"] for hold in cluster.run_json("array", "holds")] == ["partial"]
     held_strips = {name for name in list_strip_names(cluster, array_id) if int(name.split("-")[3], 16) != shard}
     discard_volumes(cluster)
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     wait_until_collected(cluster, held_strips)
     assert select_volumes(verify_hold(cluster, "nightly"), "missing") == VOLUMES[:1]
     run_restore(replace_nodes(cluster), "--hold", "nightly", "--accept-data-loss")
