@@ -251,7 +251,7 @@ def test_a_restore_without_hold_keeps_the_deletions_in_a_held_catalog(make_clust
     cluster.stop()  # The hold is taken again, so its catalog has the deletion.
     wait_until_holds_are_active(cluster.start())
     cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/roots/ffff/") + list_objects(cluster, f"{array_id}/points/"):
+    for path in list_objects(cluster, f"{array_id}/roots/") + list_objects(cluster, f"{array_id}/points/"):
         path.unlink()
     run_restore(replace_nodes(cluster))
     verify_volumes(cluster.start(), contents)
