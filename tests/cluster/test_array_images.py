@@ -116,6 +116,9 @@ def test_strip_files_that_are_the_last_copies_move_into_the_slot_file(image_clus
         path.unlink()
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
     wait_until(lambda: not any(image_cluster.directory.glob("*/data/*-strips-*")), "no strip file remains")
+    # The bucket keeps replaced segments until the next restore point, which the image's flush age delays by a day.
+    image_cluster.stop()
+    image_cluster.start({"store.flush_age": "200ms"})
 
     def has_every_strip():
         names = {path.name.replace("+", "-") for path in (image_cluster.directory / OBJECT_STORE).glob("*+strips+*")}

@@ -122,7 +122,7 @@ public:
         check_contents();
         storage_.is_object_store_paused = harness_.get_durable_state().is_copy_paused = false;
         check_contents();
-        harness_.flush_records();
+        flush_backlog();
         check_contents();
         RC_ASSERT(simulation_.run_until([this] { return open_read_counts_[harness_.get_durable_state().epoch] == 0; }));
         run_step(Action::kCrashOwners, 0);
@@ -155,6 +155,14 @@ private:
         std::vector<Sequence> block_sequences = std::vector<Sequence>(kVolumeSize / kBlockSize);
         FamilyId family{};
     };
+
+    // The steps ignore backpressure, so the backlog can be many times the pool, which slows flush to its minimum rate.
+    void flush_backlog() {
+        harness_.get_store().request_flush();
+        const auto get_unflushed_bytes = [this] { return harness_.get_store().get_status().usage.unflushed_bytes; };
+        while (const uint64_t unflushed_bytes = get_unflushed_bytes())
+            RC_ASSERT(simulation_.run_until([&] { return get_unflushed_bytes() != unflushed_bytes; }, 2min));
+    }
 
     StoreSettings generate_settings() {
         SimulationRandom& random = simulation_.get_random();
