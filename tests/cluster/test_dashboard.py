@@ -212,6 +212,18 @@ def test_stale_warning_is_visible_with_a_selection_and_after_scrolling(shared_cl
     assert scroll_offset > 600 and 0 <= warning_offset < 50
 
 
+def test_charts_of_a_stale_page_follow_the_window_width(shared_cluster, browser):
+    browser.set_window_size(800, 360)
+    open_dashboard(browser, shared_cluster, shared_cluster.get_token())
+    wait_until(lambda: get_chart_titles(browser, "rate-chart"), "the chart is drawn")
+    browser.execute_script("fetch = () => Promise.reject(new TypeError());")
+    wait_for_text(browser, "error", "does not respond")
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 360, "height": 800, "deviceScaleFactor": 1, "mobile": False})
+    script = "return document.getElementById('rate-chart').getBBox().width"
+    wait_until(lambda: browser.execute_script(script) <= 360, "the chart's newest values are visible", timeout=20)
+
+
 def test_click_on_an_incident_shows_its_details_and_zooms_in(shared_cluster, browser):
     events = fetch_json(shared_cluster, "/v1/events")
     events["events"] = [events["events"][0] | {"kind": "stall", "time": format_time(time.time() - age),

@@ -145,6 +145,8 @@ function findTitleNear(chart, clientX) {
 
 // A click on a chart calls `onSelect` with the time at that position and its description.
 export function renderCharts(history, events, stalls, onSelect) {
+  // A page whose controller does not respond gets no further history, and a phone can be rotated.
+  window.onresize = () => renderCharts(history, events, stalls, onSelect);
   for (const chart of CHARTS) {
     renderChart(chart, history, events, stalls);
     getElement(chart.id).onclick = ({ currentTarget, clientX }) => {
