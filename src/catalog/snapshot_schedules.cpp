@@ -140,7 +140,7 @@ std::set<VolumeDataset> find_expired_snapshots(const Catalog& catalog, const std
     absl::flat_hash_map<std::pair<const SnapshotSchedule*, VolumeId>, uint64_t> snapshot_counts;
     std::set<VolumeDataset> datasets;
     for (const Snapshot& snapshot : std::views::reverse(catalog.snapshots.get_entries())) {
-        if (!snapshot.is_scheduled || !snapshot.is_active() || snapshot.lock_end_time_ms > time_ms) continue;
+        if (!snapshot.is_scheduled || !snapshot.is_active()) continue;
         const auto entry = catalog.schedules.find(std::string(get_schedule_name(snapshot)));
         if (entry == catalog.schedules.end()) continue;
         const SnapshotSchedule& schedule = entry->second;
@@ -155,7 +155,8 @@ std::set<VolumeDataset> find_expired_snapshots(const Catalog& catalog, const std
             return used_ids.contains(
                 Volume{.branch = member.branch, .generation = snapshot.generation}.get_attachment_id());
         };
-        if (!expired_members.empty() && std::ranges::none_of(snapshot.members, is_used))
+        if (!expired_members.empty() && snapshot.lock_end_time_ms <= time_ms &&
+            std::ranges::none_of(snapshot.members, is_used))
             datasets.insert(expired_members.begin(), expired_members.end());
     }
     return datasets;

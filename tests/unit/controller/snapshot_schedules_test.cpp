@@ -77,6 +77,14 @@ TEST_F(SnapshotSchedulesTest, LockedSnapshotsOutlastALowerKeepCount) {
     EXPECT_THAT(list_snapshots(), SizeIs(1));
 }
 
+TEST_F(SnapshotSchedulesTest, KeepCountIncludesLockedSnapshots) {
+    const SnapshotSchedule schedule{
+        .volumes = std::vector{kData}, .interval_seconds = 3600, .keep_count = 3, .lock_seconds = 2 * 3600};
+    ASSERT_EQ(set_schedule(catalog, "h", schedule, /*may_replace=*/true), Status());
+    for (Duration elapsed = 0h; elapsed < 8h; elapsed += 1h) run_schedules_at(elapsed);
+    EXPECT_THAT(list_snapshots(), SizeIs(3));
+}
+
 TEST_F(SnapshotSchedulesTest, RefusesSettingsBeyondTheLimits) {
     EXPECT_EQ(set_schedule(catalog, "x", {std::nullopt, 0, 1}).code(), StatusCode::kInvalidArgument);
     EXPECT_EQ(set_schedule(catalog, "x", {std::nullopt, UINT64_MAX, 1}).code(), StatusCode::kInvalidArgument);
