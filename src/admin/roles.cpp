@@ -25,7 +25,8 @@ bool is_grant_change(std::string_view route, const Json& body, bool is_of_snapsh
 // Nobody can undo a lock, so it needs the administrator role.
 bool is_snapshot_change(std::string_view route, const Json& body) {
     return (route == "POST /v1/snapshots" && !body.contains("lock_seconds")) ||
-           route == "DELETE /v1/snapshots/{name}" || is_grant_change(route, body, /*is_of_snapshots=*/true);
+           route == "DELETE /v1/snapshots/{name}" || route == "POST /v1/snapshot-deletions" ||
+           is_grant_change(route, body, /*is_of_snapshots=*/true);
 }
 
 }  // namespace

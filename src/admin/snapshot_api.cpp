@@ -1,5 +1,7 @@
 #include "admin/snapshot_api.h"
 
+#include <absl/strings/str_split.h>
+
 #include "admin/attachments.h"
 #include "admin/catalog_change.h"
 #include "catalog/snapshot_edits.h"
@@ -120,7 +122,7 @@ Result<Json> list_snapshots(BlockingController& controller, const ApiRequest& re
     RETURN_IF_ERROR(request.check_parameter_names({"volume", "group"}));
     if (request.parameters.size() > 1) return make_error(StatusCode::kInvalidArgument, "give either volume or group");
     VolumeSelection selection{.volume_group = request.get_parameter("group")};
-    if (request.parameters.contains("volume")) selection.names = {request.get_parameter("volume")};
+    if (request.parameters.contains("volume")) selection.names = absl::StrSplit(request.get_parameter("volume"), ',');
     const Result<std::vector<VolumeId>> ids = resolve_selection(**catalog, selection);
     RETURN_IF_ERROR(ids.status());
     const auto is_selected = [&](const Snapshot&, VolumeId id) { return std::ranges::binary_search(*ids, id); };
@@ -153,10 +155,24 @@ Result<Json> create_snapshot(BlockingController& controller, const ApiRequest& r
     return describe_members(controller, **catalog, select_members(**catalog, is_created));
 }
 
-// `name` is SNAPSHOT or VOLUME@SNAPSHOT.
-std::set<ShardId> list_deleted_member_shards(const Catalog& catalog, const std::string& name) {
-    if (const std::optional<SnapshotName> parts = SnapshotName::parse(name))
-        return list_volume_shards(catalog, {parts->volume});
+// `names` is one SNAPSHOT, or any number of VOLUME@SNAPSHOT.
+Result<std::vector<Volume>> get_named_members(const Catalog& catalog, const std::vector<std::string>& names) {
+    if (names.size() == 1) return get_snapshot_members(catalog, names.front());
+    const Result<std::vector<MemberReference>> references = resolve_snapshot_names(catalog, names);
+    RETURN_IF_ERROR(references.status());
+    std::vector<Volume> members;
+    for (const auto& [snapshot, source] : *references) members.push_back(catalog.describe_member(*snapshot, *source));
+    return members;
+}
+
+// `names` is as for get_named_members.
+std::set<ShardId> list_deleted_member_shards(const Catalog& catalog, const std::vector<std::string>& names) {
+    std::vector<std::string> volume_names;
+    for (const std::string& name : names) {
+        if (const std::optional<SnapshotName> parts = SnapshotName::parse(name)) volume_names.push_back(parts->volume);
+    }
+    if (!volume_names.empty()) return list_volume_shards(catalog, volume_names);
+    const std::string& name = names.front();
     std::set<ShardId> shards;
     for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
         if (snapshot.state != SnapshotState::kDeleting || snapshot.name != name) continue;
@@ -169,24 +185,62 @@ std::set<ShardId> list_deleted_member_shards(const Catalog& catalog, const std::
     return shards;
 }
 
-Result<Json> delete_named_snapshot(BlockingController& controller, const ApiRequest& request) {
+ChangeScope make_deletion_scope(const std::vector<std::string>& names) {
+    ChangeScope scope = make_snapshot_use_scope({}, names);
+    std::set<std::string> changed_names;
+    for (const std::string& name : names) changed_names.insert(make_snapshot_scope(name).changed_names.front());
+    scope.changed_names.assign(changed_names.begin(), changed_names.end());
+    return scope;
+}
+
+// Deletes all of `names` or none.
+Result<Json> apply_deletion(BlockingController& controller, const ApiRequest& request,
+                            const std::vector<std::string>& names) {
     Result<CatalogSnapshot> catalog = controller.read_catalog();
     RETURN_IF_ERROR(catalog.status());
-    const Result<std::vector<Volume>> members = get_snapshot_members(**catalog, request.name);
+    const Result<std::vector<Volume>> members = get_named_members(**catalog, names);
     // An earlier deletion can be stored and not in force.
-    if (!members.ok()) RETURN_IF_ERROR(controller.enforce_catalog(list_deleted_member_shards(**catalog, request.name)));
+    if (!members.ok()) RETURN_IF_ERROR(controller.enforce_catalog(list_deleted_member_shards(**catalog, names)));
     RETURN_IF_ERROR(members.status());
     if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller, *members));
-    const auto update = [name = request.name, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
-        const Result<std::vector<Volume>> current_members = get_snapshot_members(updated, name);
+    const auto update = [names, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
+        const Result<std::vector<Volume>> current_members = get_named_members(updated, names);
         RETURN_IF_ERROR(current_members.status());
-        RETURN_IF_ERROR(check_is_unlocked(updated, current_members->front(), time_ms));
-        return delete_snapshot(updated, name);
+        std::set<VolumeDataset> datasets;
+        for (const Volume& member : *current_members) {
+            RETURN_IF_ERROR(check_is_unlocked(updated, member, time_ms));
+            datasets.insert(member.get_dataset());
+        }
+        delete_snapshot_members(updated, datasets);
+        return Status();
     };
-    catalog = change_catalog(controller, request, update, make_snapshot_scope(request.name));
+    catalog = change_catalog(controller, request, update, make_deletion_scope(names));
     RETURN_IF_ERROR(catalog.status());
-    return make_empty_reply(
-        confirm_revocations(controller, *catalog, list_deleted_member_shards(**catalog, request.name)));
+    return make_empty_reply(confirm_revocations(controller, *catalog, list_deleted_member_shards(**catalog, names)));
+}
+
+Result<Json> delete_named_snapshot(BlockingController& controller, const ApiRequest& request) {
+    return apply_deletion(controller, request, {request.name});
+}
+
+Result<Json> delete_listed_snapshots(BlockingController& controller, const ApiRequest& request) {
+    RETURN_IF_ERROR(check_field_names(request.body, {"snapshots"}));
+    const std::vector<std::string> names = request.body.at("snapshots");
+    if (names.empty()) return make_error(StatusCode::kInvalidArgument, "give at least one name in snapshots");
+    return apply_deletion(controller, request, names);
+}
+
+// A lock applies to every member of a snapshot and cannot be undone, so the name of one member is not enough.
+Status check_is_whole_snapshot(const Catalog& catalog, const std::vector<Volume>& members) {
+    const auto is_part = [&](const Snapshot& snapshot, VolumeId) {
+        return snapshot.generation == members.front().generation;
+    };
+    const std::vector<MemberReference> all_members = select_members(catalog, is_part);
+    if (all_members.size() == members.size()) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} is part of a snapshot of {} volumes, and a lock prevents the deletion of all of them; add "
+                      "--force to lock them all",
+                      members.front().name, all_members.size());
 }
 
 Result<Json> lock_named_snapshot(BlockingController& controller, const ApiRequest& request) {
@@ -195,9 +249,11 @@ Result<Json> lock_named_snapshot(BlockingController& controller, const ApiReques
     RETURN_IF_ERROR(lock_seconds.status());
     if (*lock_seconds == 0) return make_error(StatusCode::kInvalidArgument, "give lock_seconds");
     const uint64_t end_time_ms = controller.get_unix_time_ms() + 1000 * *lock_seconds;
-    const auto update = [name = request.name, end_time_ms](Catalog& catalog) {
+    const auto update = [name = request.name, is_forced = request.is_forced, end_time_ms](Catalog& catalog) {
         const Result<std::vector<Volume>> members = get_snapshot_members(catalog, name);
-        return members.ok() ? lock_snapshot(catalog, members->front().generation, end_time_ms) : members.status();
+        RETURN_IF_ERROR(members.status());
+        if (!is_forced) RETURN_IF_ERROR(check_is_whole_snapshot(catalog, *members));
+        return lock_snapshot(catalog, members->front().generation, end_time_ms);
     };
     RETURN_IF_ERROR(change_catalog(controller, request, update, make_snapshot_scope(request.name)).status());
     return Json{{"lock_end_time", format_unix_time(end_time_ms)}};
@@ -258,6 +314,7 @@ void add_snapshot_routes(HttpServer& server, BlockingController& controller) {
     add_route(HttpMethod::kGet, "/v1/snapshots", Precondition::kNone, list_snapshots);
     add_route(HttpMethod::kPost, "/v1/snapshots", Precondition::kNone, create_snapshot);
     add_route(HttpMethod::kDelete, "/v1/snapshots/{name}", Precondition::kBaseVersion, delete_named_snapshot);
+    add_route(HttpMethod::kPost, "/v1/snapshot-deletions", Precondition::kBaseVersion, delete_listed_snapshots);
     add_route(HttpMethod::kPost, "/v1/snapshots/{name}/lock", Precondition::kBaseVersion, lock_named_snapshot);
     add_route(HttpMethod::kGet, "/v1/schedules", Precondition::kNone, list_schedules);
     add_route(HttpMethod::kPost, "/v1/schedules", Precondition::kBaseVersion, add_schedule);

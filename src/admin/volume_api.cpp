@@ -10,6 +10,7 @@
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "common/unix_time.h"
+#include "controller/pool_status.h"
 
 namespace vdarray {
 namespace {
@@ -182,10 +183,10 @@ public:
         }
         if (!request.is_forced)
             RETURN_IF_ERROR(check_are_detached(controller_, list_volume_and_snapshots(**catalog, **volume)));
-        const auto update = [id = (*volume)->id, should_purge, base_version = request.base_version,
+        const auto update = [id = (*volume)->id, name = request.name, should_purge, base_version = request.base_version,
                              time_ms = controller_.get_unix_time_ms()](Catalog& updated) {
             RETURN_IF_ERROR(check_deletion_precondition(find_volume_entry(updated, id), base_version));
-            RETURN_IF_ERROR(check_is_unlocked(updated, {.id = id}, time_ms));
+            RETURN_IF_ERROR(check_is_unlocked(updated, {.id = id, .name = name}, time_ms));
             should_purge ? purge_volume(updated, id) : vdarray::delete_volume(updated, id, time_ms);
             return Status();
         };
@@ -220,10 +221,19 @@ public:
         const std::string new_name = request.body.value("name", request.name);
         std::optional<uint64_t> id;
         RETURN_IF_ERROR(read_unsigned_field(request.body, "id", id));
-        return update_and_describe_volume(request, new_name, make_resource_scope({request.name, new_name}),
-                                          [name = request.name, id, new_name](Catalog& catalog) {
-                                              return vdarray::undelete_volume(catalog, name, id, new_name);
-                                          });
+        const auto released_bytes = std::make_shared<uint64_t>();
+        const auto update = [name = request.name, id, new_name, released_bytes,
+                             status = controller_.get_view().status](Catalog& catalog) {
+            RETURN_IF_ERROR(vdarray::undelete_volume(catalog, name, id, new_name));
+            *released_bytes = release_excess_reservation(catalog, catalog.find_volume(new_name)->id,
+                                                         make_pool_space(*status.config, status).capacity_bytes,
+                                                         std::bind_front(get_used_bytes, std::cref(status)));
+            return Status();
+        };
+        Result<Json> volume =
+            update_and_describe_volume(request, new_name, make_resource_scope({request.name, new_name}), update);
+        if (volume.ok() && *released_bytes > 0) (*volume)["released_reservation_bytes"] = *released_bytes;
+        return volume;
     }
 
     Result<Json> purge_deleted_volume(const ApiRequest& request) {

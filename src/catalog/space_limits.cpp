@@ -113,4 +113,14 @@ Status check_reservations(const Catalog& catalog, const Catalog& previous, uint6
                       format_size(static_cast<uint64_t>(free_bytes) / kMiB * kMiB));
 }
 
+uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capacity_bytes,
+                                    UsedBytesGetter get_used_bytes) {
+    uint64_t& reserved_bytes = catalog.volumes.at(id).space_limits.reserved_bytes;
+    if (reserved_bytes == 0) return 0;
+    Catalog unreserved = catalog;
+    unreserved.volumes.at(id).space_limits.reserved_bytes = 0;
+    if (check_reservations(catalog, unreserved, capacity_bytes, get_used_bytes).ok()) return 0;
+    return std::exchange(reserved_bytes, 0);
+}
+
 }  // namespace vdarray

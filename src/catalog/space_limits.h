@@ -39,5 +39,9 @@ Status change_volume_group(Catalog& catalog, const std::string& name, const Spac
 // Succeeds if the pool has room for the used space and all reservations, or if `catalog` needs no more than `previous`.
 Status check_reservations(const Catalog& catalog, const Catalog& previous, uint64_t capacity_bytes,
                           UsedBytesGetter get_used_bytes);
+// A deleted volume reserves nothing, so others can have taken its space. Removes the reservation of the undeleted
+// volume `id` if it no longer fits, and returns the number of bytes released.
+uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capacity_bytes,
+                                    UsedBytesGetter get_used_bytes);
 
 }  // namespace vdarray

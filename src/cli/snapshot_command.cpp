@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <span>
+
 #include "catalog/catalog.h"
 #include "cli/api_command.h"
 #include "cli/output.h"
@@ -16,10 +19,12 @@ std::string format_scheduled_volumes(const Json& schedule) {
 }
 
 void print_schedules(const Json& schedules) {
-    Table table = {{"SCHEDULE", "EVERY", "KEEP", "NEXT", "VOLUMES"}};
+    Table table = {{"SCHEDULE", "EVERY", "KEEP", "LOCK", "NEXT", "VOLUMES"}};
     for (const Json& schedule : schedules) {
+        const int64_t lock_seconds = schedule.at("lock_seconds");
         table.push_back({schedule.at("name"), format_duration(schedule.at("interval_seconds").get<int64_t>() * 1s),
                          format_cell(schedule.at("keep_count")),
+                         lock_seconds == 0 ? "-" : format_duration(lock_seconds * 1s),
                          schedule.at("is_at_limit") == true ? "none: too many snapshots" : schedule.at("next_time"),
                          format_scheduled_volumes(schedule)});
     }
@@ -56,6 +61,23 @@ void add_create_command(CLI::App& parent) {
     set_api_request(command, request, print_snapshots);
 }
 
+// Returns them oldest first.
+Result<Json> fetch_volume_snapshots(const AdminClient& client, const std::vector<std::string>& volumes) {
+    constexpr size_t kBatchSize = 100;  // The longest names then fit in a URL of 8 KiB.
+    for (const std::string& volume : volumes) RETURN_IF_ERROR(validate_name(volume, "volume name"));
+    std::vector<Json> snapshots;
+    for (size_t offset = 0; offset < volumes.size(); offset += kBatchSize) {
+        const auto names = std::span(volumes).subspan(offset, std::min(kBatchSize, volumes.size() - offset));
+        const Result<Json> batch = client.call("GET", fmt::format("/v1/snapshots?volume={}", fmt::join(names, ",")));
+        RETURN_IF_ERROR(batch.status());
+        snapshots.insert(snapshots.end(), batch->begin(), batch->end());
+    }
+    std::ranges::sort(snapshots, {}, [](const Json& snapshot) {
+        return std::pair(snapshot.at("id").get<uint64_t>(), snapshot.at("volume").get<std::string_view>());
+    });
+    return Json(std::move(snapshots));
+}
+
 void add_list_command(CLI::App& parent) {
     CLI::App& command = *parent.add_subcommand("list", "List the snapshots, and the space that only each one uses");
     const auto volumes =
@@ -68,15 +90,7 @@ void add_list_command(CLI::App& parent) {
             RETURN_IF_ERROR(validate_name(*volume_group, "group name"));
             return client.call("GET", "/v1/snapshots?group=" + *volume_group);
         }
-        if (volumes->empty()) return client.call("GET", "/v1/snapshots");
-        Json all_snapshots = Json::array();
-        for (const std::string& volume : *volumes) {
-            RETURN_IF_ERROR(validate_name(volume, "volume name"));
-            const Result<Json> snapshots = client.call("GET", "/v1/snapshots?volume=" + volume);
-            RETURN_IF_ERROR(snapshots.status());
-            all_snapshots.insert(all_snapshots.end(), snapshots->begin(), snapshots->end());
-        }
-        return all_snapshots;
+        return volumes->empty() ? client.call("GET", "/v1/snapshots") : fetch_volume_snapshots(client, *volumes);
     };
     set_api_request(command, request, print_snapshots);
 }
@@ -105,23 +119,14 @@ Result<std::vector<std::string>> expand_snapshot_names(std::vector<std::string> 
 Result<Json> delete_snapshots(const AdminClient& client, const std::vector<std::string>& arguments, bool is_forced) {
     const Result<std::vector<std::string>> names = expand_snapshot_names(arguments);
     RETURN_IF_ERROR(names.status());
-    Json deleted_names = Json::array();
-    for (const std::string& name : *names) {
-        const Status status =
-            client.call("DELETE", "/v1/snapshots/" + name + (is_forced ? "?force=true" : "")).status();
-        if (!status.ok() && !deleted_names.empty()) {
-            return make_error(status.code(), "{}; deleted before that: {}", get_message(status),
-                              format_cell(deleted_names));
-        }
-        RETURN_IF_ERROR(status);
-        deleted_names.push_back(name);
-    }
-    return deleted_names;
+    const std::string path = is_forced ? "/v1/snapshot-deletions?force=true" : "/v1/snapshot-deletions";
+    RETURN_IF_ERROR(client.call("POST", path, {{"snapshots", *names}}).status());
+    return Json(*names);
 }
 
 void add_delete_command(CLI::App& parent) {
     CLI::App& command =
-        *parent.add_subcommand("delete", "Delete snapshots. Their clones remain. This cannot be undone");
+        *parent.add_subcommand("delete", "Delete snapshots, all or none. Their clones remain. This cannot be undone");
     const auto names = add_value<std::vector<std::string>>(
         command, "names", "NAME", "Either VOLUME@NAME..., or NAME VOLUME..., or NAME alone for all its volumes");
     const auto is_forced = add_flag(command, "--force", "Delete them although clients are attached");
@@ -138,11 +143,12 @@ void add_lock_command(CLI::App& parent) {
         add_value<std::string>(command, "name", "NAME", "NAME or VOLUME@NAME. All its volumes are locked");
     const auto set_lock = add_seconds_option(command, "--for", "lock_seconds", kLockDescription);
     command.get_option("--for")->required();
+    const auto is_forced = add_flag(command, "--force", "Accept VOLUME@NAME although the snapshot has other volumes");
     const auto request = [=](const AdminClient& client) -> Result<Json> {
         RETURN_IF_ERROR(expand_snapshot_names({*name}).status());
         Json body;
         set_lock(body);
-        return client.call("POST", "/v1/snapshots/" + *name + "/lock", body);
+        return client.call("POST", "/v1/snapshots/" + *name + (*is_forced ? "/lock?force=true" : "/lock"), body);
     };
     set_api_request(command, request, [name](const Json& result) {
         fmt::print("Snapshot {} is locked until {}.\n", *name, format_cell(result.at("lock_end_time")));

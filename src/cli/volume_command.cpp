@@ -238,7 +238,12 @@ void add_undelete_command(CLI::App& parent) {
         if (*id) body["id"] = **id;
         return call_resource(client, "POST", "deleted-volume", *name, "/undelete", body);
     };
-    set_api_request(command, request, print_volume);
+    set_api_request(command, request, [](const Json& volume) {
+        print_volume(volume);
+        if (!volume.contains("released_reservation_bytes")) return;
+        fmt::print("warning: its reservation of {} no longer fits, and is removed; see `vdarray volume limit`.\n",
+                   format_size(volume.at("released_reservation_bytes")));
+    });
 }
 
 void add_purge_command(CLI::App& parent) {

@@ -95,3 +95,18 @@ def test_space_limit_errors_name_their_cause(shared_cluster):
         (["--group", "absent", "--iops", "5"], "excludes"),
     ]:
         assert expected_text in shared_cluster.get_cli_error("volume", "limit", *arguments)
+
+
+def test_undelete_restores_a_reservation_only_if_it_still_fits(make_cluster):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    cluster.create_volumes("old", "new", "unreserved")
+    cluster.run_cli("volume", "limit", "old", "--reserve", "500MiB")
+    cluster.run_cli("volume", "delete", "old")
+    assert cluster.run_json("volume", "undelete", "old")["reserved_bytes"] == 500 * MIB
+
+    cluster.run_cli("volume", "delete", "old")
+    cluster.run_cli("volume", "limit", "new", "--reserve", "500MiB")
+    output = cluster.run_cli("volume", "undelete", "old").stdout
+    assert "reserved for other volumes" not in cluster.run_cli("status").stdout
+    assert try_write(cluster, "unreserved")
+    assert "reservation of 500MiB no longer fits" in output

@@ -14,7 +14,8 @@ GRANT_OPERATIONS = {("POST", "/v1/hosts/absent/grant"), ("POST", "/v1/hosts/abse
 
 
 @pytest.mark.parametrize("role, expected_operations", [
-    ("snapshots", GRANT_OPERATIONS | {("POST", "/v1/snapshots"), ("DELETE", "/v1/snapshots/absent")}),
+    ("snapshots", GRANT_OPERATIONS | {("POST", "/v1/snapshots"), ("DELETE", "/v1/snapshots/absent"),
+                                      ("POST", "/v1/snapshot-deletions")}),
     ("fencing", GRANT_OPERATIONS | {("POST", "/v1/nbd-sessions/clear")}),
 ])
 def test_role_permits_only_its_operations(shared_cluster, role, expected_operations):
@@ -59,10 +60,25 @@ def test_locked_snapshot_and_its_volume_cannot_be_deleted_before_the_lock_ends(s
     for command in ["snapshot delete audit --force", "snapshot delete evidence@audit", "volume delete evidence",
                     "volume delete evidence --force --purge", "snapshot lock audit --for 1s"]:
         assert f"locked until {part['lock_end_time']}" in shared_cluster.get_cli_error(*command.split())
+    assert "evidence cannot be deleted" in shared_cluster.get_cli_error("volume", "delete", "evidence")
     assert shared_cluster.run_json("snapshot", "lock", "audit", "--for", "2h")["lock_end_time"] > part["lock_end_time"]
     shared_cluster.run_cli("snapshot", "create", "brief", "scratch", "--lock", "1s")
     wait_until(lambda: shared_cluster.run_cli("snapshot", "delete", "brief", check=False).returncode == 0,
                "the lock has ended")
+
+
+def test_lock_of_one_part_needs_force_to_cover_the_other_volumes(shared_cluster):
+    shared_cluster.create_volumes("named", "unnamed")
+    shared_cluster.run_cli("snapshot", "create", "both", "named", "unnamed")
+    command = ["snapshot", "lock", "named@both", "--for", "1h"]
+    assert "snapshot of 2 volumes" in shared_cluster.get_cli_error(*command)
+    assert not shared_cluster.run_json("snapshot", "list", "unnamed")[0]["lock_end_time"]
+    shared_cluster.run_cli(*command, "--force")
+    assert shared_cluster.run_json("snapshot", "list", "unnamed")[0]["lock_end_time"]
+
+    shared_cluster.run_cli("snapshot", "create", "single", "named")
+    assert "locked until" in shared_cluster.get_cli_error("snapshot", "delete", "named@single", "unnamed@both")
+    shared_cluster.run_cli("snapshot", "lock", "named@single", "--for", "1h")
 
 
 def test_restore_of_a_hold_omits_revoked_tokens_and_names_the_others(cluster):

@@ -37,6 +37,8 @@ def test_every_delayed_change_is_refused_after_a_conflicting_one(cluster):
         ("DELETE", "/v1/deleted-volumes/deleted", None),
         ("POST", "/v1/snapshots", {"name": "tuesday", "volumes": ["data"]}),
         ("DELETE", "/v1/snapshots/monday", None),
+        ("POST", "/v1/snapshot-deletions", {"snapshots": ["data@monday"]}),
+        ("POST", "/v1/snapshots/monday/lock", {"lock_seconds": 1}),
         ("POST", "/v1/schedules", schedule),
         ("DELETE", "/v1/schedules/daily", None),
         ("POST", "/v1/tokens", {"name": "script"}),

@@ -202,6 +202,7 @@ def mistake_cluster(shared_cluster):
         ("snapshot list absent", '"absent" does not exist'),
         ("snapshot delete twice", "a@twice and b@twice are separate snapshots"),
         ("snapshot delete a@twice b", "VOLUME@SNAPSHOT"),
+        ("snapshot delete a@twice b@absent", '"b@absent" does not exist'),
         ("snapshot schedule often a --every 10ms --keep 1", "whole number of seconds"),
         ("snapshot schedule daily a --every 1d --keep 0", "cannot keep 0"),
         ("snapshot unschedule absent", '"absent" does not exist'),
@@ -257,3 +258,14 @@ def test_schedule_follows_a_volume_group_and_its_replacement_keeps_their_snapsho
     wait_until(lambda: not first_names & list_snapshots(shared_cluster, "orders").keys(), "that snapshot has expired")
     shared_cluster.run_cli("snapshot", "unschedule", "frequent")
     assert list_snapshots(shared_cluster, "shop-data") and list_snapshots(shared_cluster, "shop-wal")
+
+
+def test_snapshots_of_400_named_volumes_are_listed_and_deleted_in_one_change(cluster):
+    names = [f"{index:03}".rjust(63, "v") for index in range(400)]
+    cluster.create_volumes(*names, size=SIZE)
+    cluster.run_cli("snapshot", "create", "nightly", "--all")
+    assert list(list_snapshots(cluster, *names)) == [f"{name}@nightly" for name in names]
+    initial_version = cluster.get_status()["catalog_version"]
+    cluster.run_cli("snapshot", "delete", "nightly", *names[1:])
+    assert cluster.get_status()["catalog_version"] - initial_version < 40
+    assert list(list_snapshots(cluster)) == [f"{names[0]}@nightly"]

@@ -130,7 +130,7 @@ paths:
       operationId: listSnapshots
       summary: List the snapshots.
       parameters:
-        - {name: volume, in: query, description: Only those of this volume., schema: {type: string}}
+        - {name: volume, in: query, description: "Only those of these volumes, separated by commas.", schema: {type: string}}
         - {name: group, in: query, description: Only those of this volume group., schema: {type: string}}
       responses: &snapshots_responses
         "200":
@@ -171,11 +171,30 @@ paths:
         - {$ref: "#/components/parameters/BaseCatalogVersion"}
         - {$ref: "#/components/parameters/Force"}
       responses: *empty_responses
+  /v1/snapshot-deletions:
+    post:
+      operationId: deleteSnapshots
+      summary: Delete several snapshots, all or none.
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {$ref: "#/components/parameters/Force"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [snapshots]
+              properties:
+                snapshots: {type: array, minItems: 1, items: {type: string}, description: "VOLUME@SNAPSHOT each, or one SNAPSHOT."}
+      responses: *empty_responses
   /v1/snapshots/{name}/lock:
     parameters: [{name: name, in: path, required: true, description: As for a deletion., schema: {type: string}}]
     post:
       operationId: lockSnapshot
-      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {name: force, in: query, description: Accept VOLUME@SNAPSHOT although it has other volumes., schema: {type: boolean}}
       summary: Lock a snapshot with all its volumes, or extend its lock. This cannot be undone.
       requestBody:
         required: true
@@ -756,6 +775,7 @@ components:
         used_bytes: {type: integer, description: "With its snapshots, and without what it shares with an older volume."}
         quota_bytes: *quota
         reserved_bytes: *reservation
+        released_reservation_bytes: {type: integer, description: "Only from an undelete, if the reservation no longer fits."}
         owner: {type: [string, "null"], description: The controller that owns its shard. Null during takeover.}
         id: {type: integer, description: Never reused.}
         shard: {type: integer}
