@@ -260,8 +260,9 @@ private:
         KeyRing keys;
         keys.set_keys(context_.point.data_keys, /*active_number=*/0);
         BlockCipher cipher(keys, context_.runtime.random);
-        for (const auto& [id, volume] : catalog_.volumes) {
-            if (volume.shard != address_.shard || volume.is_deleting) continue;
+        for (const Volume* catalog_entry : list_volume_entries(catalog_)) {
+            const Volume& volume = *catalog_entry;
+            if (volume.shard != address_.shard || volume.is_deleting || volume.is_snapshot()) continue;
             const VersionFilter filter = *catalog_.version_tree->make_filter(volume.get_dataset());
             const FamilyId family = filter.get_family();
             RunMerger merger(reader_, runs_);  // The families of clones are not in ascending order.
@@ -277,7 +278,7 @@ private:
                     if (offset < volume.size_bytes)
                         length = co_await read_nonzero_length(reader_, merger, cipher, entry);
                     CO_RETURN_IF_ERROR(length.status());
-                    if (offset + *length > volume.size_bytes) result_.extended_sizes[id] = offset + *length;
+                    if (offset + *length > volume.size_bytes) result_.extended_sizes[volume.id] = offset + *length;
                 }
             }
         }
@@ -347,7 +348,8 @@ void reconcile_with_catalog(RestorePoint& point) {
             volume->id);
     }
     for (InspectedShard& shard : point.shards) {
-        for (const auto& [id, size_bytes] : shard.extended_sizes) point.catalog.volumes.at(id).size_bytes = size_bytes;
+        for (const auto& [id, size_bytes] : shard.extended_sizes)
+            find_volume_entry(point.catalog, id)->size_bytes = size_bytes;
         Checkpoint& checkpoint = shard.root.checkpoint;
         if (checkpoint.catalog_version <= point.catalog.version) continue;
         bool has_known_deletion = false;

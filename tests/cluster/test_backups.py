@@ -220,6 +220,28 @@ def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster,
     assert cluster.read_volume("resized", len(data), write_offset) == data
 
 
+def test_a_restore_from_an_older_catalog_extends_cloned_rolled_back_and_deleted_volumes(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.create_volumes("source", "rolled-back", "deleted", size="1MiB")
+    for command in ["snapshot create base source rolled-back", "volume clone source@base clone",
+                    "volume rollback rolled-back@base", "volume delete deleted"]:
+        cluster.run_cli(*command.split())
+    cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
+    wait_until_restorable(cluster)
+    deny_catalog_uploads(cluster, array_id)
+    cluster.run_cli("volume", "undelete", "deleted")
+    expected_sizes = {"clone": 2 * MIB, "rolled-back": 3 * MIB, "deleted": 4 * MIB}
+    for name, size in expected_sizes.items():
+        cluster.run_cli("volume", "resize", name, "--size", "8MiB")
+        cluster.write_volume(name, os.urandom(512), size - 512)
+    wait_until_restorable(cluster)
+    run_restore(replace_nodes(cluster), "--newest-shards")
+    cluster.start().run_cli("volume", "undelete", "deleted")
+    volumes = cluster.list_volumes()
+    assert {name: volumes[name]["size_bytes"] for name in expected_sizes} == expected_sizes
+    assert volumes["source"]["size_bytes"] == MIB
+
+
 def test_a_resize_adds_zeros_after_the_lost_last_block_is_put_back(make_cluster):
     cluster = make_cluster().start({"store.strip_size": "64KiB"})
     array_id = cluster.get_status()["array_id"]
