@@ -144,6 +144,8 @@ TEST_F(NbdNegotiationTest, SnapshotNeedsAGrantOfItsOwn) {
     EXPECT_EQ(client.write_data(0, block), Error::kNotPermitted);
     publish_catalog_edit([](Catalog& catalog) { EXPECT_EQ(set_grants(catalog, "host", {"data@s"}, false), Status()); });
     EXPECT_EQ(client.receive_error(), Error::kShutdown);
+    client.send_request(Command::kRead, 0, kBlockSize);
+    EXPECT_FALSE(client.stream.wait_for_input());
 }
 
 TEST_F(NbdNegotiationTest, ClientIdsPerVolumeAreBounded) {

@@ -24,6 +24,15 @@ TEST(MergeValidation, RequiresTheBlocksThatNoTombstoneCanCover) {
     EXPECT_FALSE(validate_merge_output(inputs, {}).ok());
 }
 
+TEST(MergeValidation, SubtractsOnlyThePrunedBlocksOfTheSameFamily) {
+    const RunList inputs{make_run({1, 10})};
+    MergeOutput output{.merged_run = make_run({1, 6})};
+    output.pruned_block_counts = {{FamilyId{1}, 3}, {FamilyId{2}, 4}};
+    EXPECT_FALSE(validate_merge_output(inputs, output).ok());
+    output.pruned_block_counts[FamilyId{1}] = 4;
+    EXPECT_TRUE(validate_merge_output(inputs, output).ok());
+}
+
 TEST(MergeValidation, RequiresEverySegmentToBeHeldOrReleased) {
     const RunList inputs{make_run({1}, {kSegment})};
     EXPECT_TRUE(validate_merge_output(inputs, {.merged_run = make_run({1}, {kSegment})}).ok());
