@@ -232,7 +232,7 @@ public:
         };
         Result<Json> volume =
             update_and_describe_volume(request, new_name, make_resource_scope({request.name, new_name}), update);
-        if (volume.ok() && *released_bytes > 0) (*volume)["released_reservation_bytes"] = *released_bytes;
+        if (volume.ok()) (*volume)["released_reservation_bytes"] = *released_bytes;
         return volume;
     }
 

@@ -240,7 +240,7 @@ void add_undelete_command(CLI::App& parent) {
     };
     set_api_request(command, request, [](const Json& volume) {
         print_volume(volume);
-        if (!volume.contains("released_reservation_bytes")) return;
+        if (volume.at("released_reservation_bytes") == 0) return;
         fmt::print("warning: its reservation of {} no longer fits, and is removed; see `vdarray volume limit`.\n",
                    format_size(volume.at("released_reservation_bytes")));
     });

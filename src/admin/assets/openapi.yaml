@@ -124,7 +124,11 @@ paths:
               properties:
                 name: {$ref: "#/components/schemas/Name", description: "Default: its previous name."}
                 id: {type: integer, description: "Default: the last one of that name."}
-      responses: *volume_responses
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UndeletedVolume"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/snapshots:
     get:
       operationId: listSnapshots
@@ -775,7 +779,6 @@ components:
         used_bytes: {type: integer, description: "With its snapshots, and without what it shares with an older volume."}
         quota_bytes: *quota
         reserved_bytes: *reservation
-        released_reservation_bytes: {type: integer, description: "Only from an undelete, if the reservation no longer fits."}
         owner: {type: [string, "null"], description: The controller that owns its shard. Null during takeover.}
         id: {type: integer, description: Never reused.}
         shard: {type: integer}
@@ -784,6 +787,11 @@ components:
         bandwidth_limit: {type: integer, description: "Bytes per second and controller. 0: no limit."}
         origin: {type: [string, "null"], description: "For a clone, the name that its snapshot had."}
         is_attached: {type: boolean}
+    UndeletedVolume:
+      type: object
+      properties:
+        <<: *volume_properties
+        released_reservation_bytes: {type: integer, description: "Its reservation if that no longer fits, otherwise 0."}
     VolumeGroup:
       type: object
       properties:
