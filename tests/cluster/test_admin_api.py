@@ -47,6 +47,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
     document = yaml.safe_load(send_request(cluster, "GET", "/v1/openapi.yaml", node=node)[1])
     request_bodies = {
         "createVolumes": {"names": ["example"], "size_bytes": MIB, "group": "example"},
+        "deleteSnapshots": {"snapshots": ["example@listed"]},
         "lockSnapshot": {"lock_seconds": 3600},
         "changeVolumeGroup": {"quota_bytes": MIB},
         "cloneVolumeGroup": {"snapshot": "example", "name": "clones"},
@@ -82,6 +83,8 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
     for method, path, operation in operations:
         body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
         assert send_request(cluster, method, path, node=node, token="wrong", body=body)[0] == 401
+        if operation["operationId"] == "deleteSnapshots":
+            cluster.run_cli("snapshot", "create", "listed", "example")
         if operation["operationId"] == "lockSnapshot":
             cluster.create_volumes("locked")
             cluster.run_cli("snapshot", "create", "locked", "locked")
