@@ -27,7 +27,12 @@ MAX_BACKLOG_PHASE_COUNT = 8
 TAKEOVER_SETUP = Setup(
     workload={"timeout": "25s"},  # Ends the run if the array cannot hold the backlog.
     # The logs hold the backlog and about 5 s of the load. The heap is the default for a controller on its own machine.
-    sizes={"log.device_size": 13 * GIB // 4, "preallocation.controller_memory": 7 * GIB},
+    # The profile's preallocation.bucket would not fit in 128 GiB beside these logs.
+    sizes={
+        "log.device_size": 13 * GIB // 4,
+        "preallocation.controller_memory": 7 * GIB,
+        "preallocation.bucket": 23 * GIB,
+    },
 )
 # A longer pause fills the logs, so writes need the default timeout.
 PAUSED_TAKEOVER_SETUP = dataclasses.replace(TAKEOVER_SETUP, workload={})

@@ -40,7 +40,7 @@ Profile make_saltmarsh_profile() {
                     "preallocation.controller_memory=4GiB",
                     "preallocation.drive_memory=256MiB",
                     "preallocation.local_disk=1.5GiB",
-                    "preallocation.bucket=23GiB",
+                    "preallocation.bucket=36GiB",  // Restore points keep collected segments.
                     "injection.log_latency=200us",
                     "injection.log_jitter=30us",
                     "injection.log_stall_probability=0.001",
