@@ -64,7 +64,7 @@ Task<Result<uint64_t>> verify_strip_object(Runtime runtime, StripKey key) {
 
 Task<Status> SegmentVerifier::verify_objects(const DriveLinks& links, SegmentKeys keys, HoldId hold_id) {
     const PeakLatencies no_peaks(runtime_.executor, kDriveGroupSize);
-    DriveGroupDeadline deadline(runtime_.executor, no_peaks, /*group=*/0);
+    DriveGroupDeadline deadline(runtime_.executor, no_peaks, /*drive_group=*/0);
     std::vector<Task<Status>> verifications;
     verifications.reserve(keys.size());
     for (const StripKey& key : keys)

@@ -10,7 +10,6 @@ namespace vdarray {
 namespace {
 
 using testing::HasSubstr;
-using testing::Optional;
 
 // The parameter is the seed.
 class CampaignRegressionTest : public testing::TestWithParam<uint64_t> {
