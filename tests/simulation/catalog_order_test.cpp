@@ -63,6 +63,29 @@ TEST(CatalogOrderTest, FollowerUpdatesSucceedWhileTheLeaderUpdatesContinuously) 
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
 }
 
+TEST(CatalogOrderTest, LockOfAPausedFollowerExpiresBeforeALongFailureTimeout) {
+    const auto steps = [](Script& script) {
+        script.set_log_latency(200ms);
+        TaskScope scope(script.context.client.executor);
+        auto& controllers = script.scenario.array.controllers;
+        const auto leader_update = start_task(scope, controllers[0].call(increment_hold_id, 20s));
+        script.wait_for(50ms);
+        const auto follower_update = start_task(scope, controllers[1].call(increment_hold_id, 20s));
+        script.wait_for(50ms);
+        script.injector.pause_controller(1, ClockMode::kRunning);  // Its lock request waits for the leader's commit.
+        ASSERT_TRUE(script.context.wait_until([&] { return leader_update.is_ready(); }, 20s));
+        script.set_log_latency(1ms);
+        EXPECT_EQ(call_controller(script, 0, increment_hold_id).status(), Status());
+        EXPECT_FALSE(follower_update.is_ready());
+    };
+    RunOptions options = make_run_options({.steps = steps});
+    options.edit_tunables = [edit_tunables = options.edit_tunables](Tunables& tunables) {
+        edit_tunables(tunables);
+        tunables.config.array.failure_timeout = 30s;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
 Task<Status> enforce_first_catalog(ControllerNode& node) {
     while (!node.get_cached_catalog()) co_await sleep_for(1us);
     co_return co_await node.enforce_catalog({0});

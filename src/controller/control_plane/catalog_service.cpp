@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
+// The follower can hang while it stores its events. Admin requests must not time out meanwhile, whatever the value of
+// `array.failure_timeout`.
+constexpr Duration kMaxLockDuration = 5s;
 // Other drive groups can have the volumes and snapshots of a lost catalog. The gap is random, as a loss can be
 // repeated.
 constexpr uint32_t kMinIdGap = 1U << 17;
@@ -137,7 +140,7 @@ Task<Result<uint64_t>> CatalogService::read_as_leader(Epoch view, bool should_lo
     }
     if (view != view_) co_return make_role_error();
     if (!should_lock) co_return 0;
-    lock_timer_.start(2 * config_.array.failure_timeout, [this] { changed_.notify_all(); });
+    lock_timer_.start(std::min(2 * config_.array.failure_timeout, kMaxLockDuration), [this] { changed_.notify_all(); });
     co_return ++lock_id_;
 }
 
