@@ -28,10 +28,10 @@ def detect_bug():
         volume.fill_range()
     assert wait_until(lambda: array.get_status()["object_store"]["lag_seconds"] == 0, 20)
     log_paths = [array.directory / find_node(array.read_config(), name)["log_path"] for name in get_drive_names(7)]
+    array.stop_nodes("object-store")  # Events change the catalog, and no root copy may be newer than the log copies.
     for path in log_paths:
         shutil.copy(path, f"{path}.old")
     names = CONTROLLERS + get_drive_names(14)
-    array.stop_nodes("object-store")
     old_objects = {path: path.read_bytes() for path in list_unheld_states(array)}
     array.start_nodes("object-store")
     array.run_cli(*(["host", "add", "db", "--address", "192.0.2.5"] if IS_CONTROL else ["array", "hold", "monday"]))
