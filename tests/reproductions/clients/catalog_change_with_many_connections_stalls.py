@@ -33,7 +33,8 @@ def open_connection(port):
 def connect_nbd_clients(cluster, node):
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(lambda index: add_host(cluster, index), range(1000)))
-    return [open_connection(node["nbd_port"]) for _ in range(1 if IS_CONTROL else 12000)]
+    with ThreadPoolExecutor(32) as executor:  # Concurrent handshakes store their sessions in one catalog update.
+        return list(executor.map(open_connection, [node["nbd_port"]] * (1 if IS_CONTROL else 12000)))
 
 
 def connect_nvme_hosts(cluster, node):
