@@ -18,6 +18,7 @@ Prototypes in virtual time, one run of 187,000 writes each, with 35 us per hop. 
 | 5 holders, with an early resend | 484 | 684 | 0.03% | 6% more bytes |
 | 5 of 6 | 456 | 582 | 0 | 20% more messages |
 
+With 1 slow device write in 200, `WriteLatencyTest.SlowWriteOfOneLogDeviceDoesNotDelayItsRecords` has a p99 of 1,099 us on 5 of 5, and meets its bound of 663 us with this rule.
 On a real array it was measured only [together with other changes](per-write-costs.md).
 
 ## The rule
