@@ -7,8 +7,11 @@ namespace {
 
 constexpr uint64_t kRegionSize = kReadPieceSize;  // A longer range counts as an access to every region.
 
+// The sum of `offset` and `length` can overflow in an invalid forwarded piece.
 auto list_regions(uint64_t offset, uint64_t length) {
-    return std::views::iota(offset / kRegionSize, divide_rounding_up(offset + length, kRegionSize));
+    const uint64_t first_region = offset / kRegionSize;
+    const uint64_t region_count = divide_rounding_up(offset % kRegionSize + length, kRegionSize);
+    return std::views::iota(first_region, first_region + region_count);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "controller/data_path/confirmation_queue.h"
 #include "support/simulation.h"
 #include "support/test_data.h"
@@ -386,6 +388,27 @@ TEST_F(CloseDetectionTest, StartsNoWriteAfterASnapshotMarker) {
     expect_no_write_after([this] { submit({IoOperation::kOrderMarker}); });
 }
 
+TEST_F(CloseDetectionTest, StartsNoWriteAfterTheMarkerRequestOfARestorePoint) {
+    expect_no_write_after([this] { router.record_marker_request(); });
+}
+
+TEST_F(CloseDetectionTest, ForwardedPieceWhoseEndOverflowsAffectsNoOtherRange) {
+    router.set_owner(Epoch{1});
+    submit_monitored_write(kMiB);
+    router.record_forwarded_piece({.request = make_write(1, UINT64_MAX - kSectorSize + 1, kBlockSize)});
+    submit_monitored_write(2 * kMiB);
+    EXPECT_EQ(pieces.size(), 2);
+    EXPECT_EQ(connection.query_count, 1);
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingWriteAndAChangeOfWorker) {
+    expect_no_write_after([this] {
+        submit(make_write(1, kMiB, kBlockSize));
+        router.leave_worker();
+        router.join_worker(simulation.get_runtime().executor, scheduler, *this);
+    });
+}
+
 TEST_F(CloseDetectionTest, StartsNoWriteAfterAChangeOfEpoch) {
     expect_no_write_after([this] { router.set_owner(Epoch{2}); });
 }
@@ -412,6 +435,45 @@ TEST_F(CloseDetectionTest, QueriesTheSocketOnceWhileOtherConnectionsAccessOtherR
             router.complete_piece(PieceId(pieces.at(piece_index).id), {});
     }
     EXPECT_EQ(connection.query_count, 1);
+}
+
+// The ranges cross regions, the regions share entries of the table, and new monitors reuse addresses.
+TEST(CloseDetectorTest, NeverReportsOpenForARangeThatAnotherConnectionAccessedAfterTheClose) {
+    struct Client {
+        SilentConnection connection;
+        std::shared_ptr<CloseMonitor> monitor;
+        std::vector<std::pair<uint64_t, uint64_t>> ranges_accessed_after_close;
+    };
+    std::array<Client, 4> clients;
+    CloseDetector detector;
+    std::mt19937_64 random(1);
+    size_t conflict_count = 0;
+    for (size_t step = 0; step < 200'000; ++step) {
+        Client& client = clients[random() % clients.size()];
+        if (!client.monitor) client.monitor = std::make_shared<CloseMonitor>(client.connection);
+        clients[random() % clients.size()].connection.has_peer_closed |= random() % 16 == 0;
+        const uint64_t offset = random() % (random() % 4 == 0 ? kMiB : kGiB) / kSectorSize * kSectorSize;
+        const uint64_t length = round_up(1 + random() % kMaxRecordPayload, kSectorSize);
+        IoRequest write{IoOperation::kWrite, 0, 1, offset, length};
+        write.close_monitor = client.monitor;
+        const bool has_conflict = std::ranges::any_of(client.ranges_accessed_after_close, [&](const auto& range) {
+            return range.first < offset + length && offset < range.second;
+        });
+        conflict_count += has_conflict;
+        if (detector.get_connection_state(RoutedRequest(write, {}, {}), {}) != CloseMonitor::State::kOpen) {
+            client.monitor.reset();
+            client.connection.has_peer_closed = false;
+            client.ranges_accessed_after_close.clear();
+            continue;
+        }
+        ASSERT_FALSE(has_conflict) << "step=" << step;
+        detector.record_access(write);
+        for (Client& other : clients) {
+            if (&other != &client && other.connection.has_peer_closed)
+                other.ranges_accessed_after_close.emplace_back(offset, offset + length);
+        }
+    }
+    EXPECT_GT(conflict_count, 1000);
 }
 
 TEST_F(ShardRouterTest, CancelsAWriteThatArrivesAfterTheCancellationOfItsConnection) {
