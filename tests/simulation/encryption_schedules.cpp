@@ -15,7 +15,7 @@ Task<Status> request_rotation(ControllerNode& node) { return node.rotate_key(/*i
 
 bool has_row_text(ByteSpan bytes) { return get_bytes_as_text(bytes).find(kRowText) != std::string_view::npos; }
 
-void restore_without_the_newest_catalog(Script& script) {
+void restore_without_the_newest_catalog(Script& script, bool uses_newest_shards) {
     Scenario& scenario = script.scenario;
     auto& denials = script.context.simulation.get_bucket().faults.denials;
     denials.push_back({.operation = ObjectOperation::kPut,
@@ -26,8 +26,7 @@ void restore_without_the_newest_catalog(Script& script) {
     script.wait_for(Script::kStepTimeout);
     scenario.array.crash_all(CrashMode::kKill);
     denials.clear();
-    // A manifest has the keys of its shards, so only this mode can combine a shard with an earlier catalog.
-    expect_restore(scenario, {.source = {.uses_newest_shards = true}}, Instant::min());
+    expect_restore(scenario, {.source = {.uses_newest_shards = uses_newest_shards}}, Instant::min());
 }
 
 }  // namespace
@@ -67,8 +66,9 @@ RunOptions make_rotation_options(DirectedSchedule schedule) {
     return options;
 }
 
-RunOptions make_uncopied_key_options() {
-    return make_rotation_options({.steps = restore_without_the_newest_catalog, .flush_age = 100ms});
+RunOptions make_uncopied_key_options(bool uses_newest_shards) {
+    const auto steps = [=](Script& script) { restore_without_the_newest_catalog(script, uses_newest_shards); };
+    return make_rotation_options({.steps = steps, .flush_age = 100ms});
 }
 
 RunOptions start_in_plaintext(RunOptions options) {

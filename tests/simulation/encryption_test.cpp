@@ -100,5 +100,9 @@ TEST(EncryptionTest, AnExistingArrayIsEncryptedUnderRandomFaults) {
     }
 }
 
+TEST(KeyRotationTest, RestorePointNeedsNoRootCopyOfTheCatalogThatHasTheNewKey) {
+    EXPECT_EQ(run_seed(1, make_uncopied_key_options(/*uses_newest_shards=*/false)).violation, std::nullopt);
+}
+
 }  // namespace
 }  // namespace vdarray
