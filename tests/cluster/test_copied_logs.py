@@ -70,6 +70,7 @@ def test_old_log_files_are_refused_until_the_current_ones_return(make_cluster, k
 def test_drive_directories_that_a_copy_has_overwritten_are_refused(cluster):
     cluster.create_volumes("ledger")
     with cluster.open_volume("ledger") as handle:
+        cluster.kill_nodes(OBJECT_STORE)  # A later root copy would also reveal the old files.
         run_command("cp", "-a", *DRIVES, cluster.scratch_directory, cwd=cluster.directory)
         handle.pwrite(NEW_DATA, 0)
         cluster.kill_nodes(*CONTROLLERS, *DRIVES)
