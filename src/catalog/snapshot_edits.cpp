@@ -109,6 +109,17 @@ Status make_unknown_snapshot_error(const Catalog& catalog, const std::string& na
                       name, parts->volume);
 }
 
+// The pending holds that keep `snapshot` after its deletion. A hold does not keep later scheduled snapshots, which
+// would accumulate until they reach the limits.
+std::vector<HoldId> list_including_holds(const Catalog& catalog, const Snapshot& snapshot) {
+    std::vector<HoldId> ids;
+    for (const auto& [id, hold] : catalog.holds) {
+        if (snapshot.is_scheduled && snapshot.creation_time_ms > hold.creation_time_ms) continue;
+        if (hold.state == HoldState::kPending) ids.push_back(id);
+    }
+    return ids;
+}
+
 }  // namespace
 
 Result<std::vector<MemberReference>> resolve_snapshot_names(const Catalog& catalog,
@@ -231,6 +242,7 @@ void delete_snapshot_members(Catalog& catalog, const std::set<VolumeDataset>& da
             };
             Snapshot deleted_part = snapshot;
             deleted_part.state = SnapshotState::kDeleting;
+            deleted_part.pending_hold_ids = list_including_holds(catalog, snapshot);
             std::erase_if(deleted_part.members, std::not_fn(is_deleted));
             std::erase_if(snapshot.members, is_deleted);
             if (!deleted_part.members.empty()) snapshots.push_back(std::move(deleted_part));

@@ -25,6 +25,7 @@ Bytes encode_columns(const std::vector<Snapshot>& snapshots) {
     encode_differences(&Snapshot::lock_end_time_ms);
     for (const Snapshot& snapshot : snapshots) encoder(snapshot.state, snapshot.is_scheduled, snapshot.name);
     for (const Snapshot& snapshot : snapshots) encoder(snapshot.members);
+    for (const Snapshot& snapshot : snapshots) encoder(snapshot.pending_hold_ids);
     return bytes;
 }
 
@@ -46,6 +47,7 @@ std::optional<std::vector<Snapshot>> decode_columns(ByteSpan bytes) {
     decode_differences(&Snapshot::lock_end_time_ms);
     for (Snapshot& snapshot : snapshots) decoder(snapshot.state, snapshot.is_scheduled, snapshot.name);
     for (Snapshot& snapshot : snapshots) decoder(snapshot.members);
+    for (Snapshot& snapshot : snapshots) decoder(snapshot.pending_hold_ids);
     if (!decoder.is_complete()) return std::nullopt;
     return snapshots;
 }

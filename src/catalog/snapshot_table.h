@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "format/object_keys.h"
 #include "format/versions.h"
 
 namespace vdarray {
@@ -36,6 +37,8 @@ struct Snapshot {
     bool is_scheduled = false;
     std::vector<SnapshotMember> members;  // Ascending by volume, and not empty.
     uint64_t lock_end_time_ms = 0;        // Unix time. Until then, neither it nor its volumes can be deleted.
+    // The holds that were pending at the deletion of this snapshot. They include it, even if their marker is later.
+    std::vector<HoldId> pending_hold_ids;
 
     bool is_pending() const { return state == SnapshotState::kPending || state == SnapshotState::kPendingUndo; }
     bool is_active() const { return state == SnapshotState::kActive; }

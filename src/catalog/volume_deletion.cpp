@@ -145,6 +145,8 @@ std::set<VolumeDataset> list_deleted_snapshot_members(const Catalog& catalog) {
     std::set<VolumeDataset> members;
     for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
         if (snapshot.state != SnapshotState::kDeleting) continue;
+        if (std::ranges::any_of(snapshot.pending_hold_ids, [&](HoldId id) { return catalog.is_hold_pending(id); }))
+            continue;
         for (const SnapshotMember& member : snapshot.members) members.insert({member.branch, snapshot.generation});
     }
     return members;

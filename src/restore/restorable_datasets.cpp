@@ -4,6 +4,7 @@
 
 #include "catalog/snapshot_edits.h"
 #include "catalog/volume_deletion.h"
+#include "common/names.h"
 #include "store/manifest.h"
 #include "store/version_tree.h"
 
@@ -53,7 +54,52 @@ std::set<VolumeId> find_redundant_clones(const Catalog& catalog, std::span<const
     return ids;
 }
 
+void rename_duplicate_snapshots(Catalog& catalog) {
+    std::set<std::string> used_names;
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) used_names.insert(snapshot.name);
+    std::set<std::pair<VolumeId, std::string>> member_names;
+    edit_snapshots(catalog, [&](Snapshot& snapshot) {
+        if (!snapshot.is_active()) return;
+        const std::string name = snapshot.name;
+        const auto is_duplicate = [&](const SnapshotMember& member) {
+            return member_names.contains({member.volume, name});
+        };
+        if (std::ranges::none_of(snapshot.members, is_duplicate)) {
+            for (const SnapshotMember& member : snapshot.members) member_names.emplace(member.volume, name);
+            return;
+        }
+        for (uint64_t number = 2; !used_names.insert(snapshot.name).second; ++number) {
+            const std::string suffix = "-" + std::to_string(number);
+            snapshot.name = name.substr(0, kMaxNameLength - suffix.size()) + suffix;
+        }
+        for (auto& [id, granted] : catalog.granted_snapshots) {
+            if (granted.generation == snapshot.generation)
+                granted.name = granted.name.substr(0, granted.name.find('@') + 1) + snapshot.name;
+        }
+    });
+}
+
 }  // namespace
+
+void undelete_kept_snapshots(Catalog& catalog, HoldId id) {
+    std::vector<Snapshot> snapshots;
+    // A deletion of some members splits a snapshot into entries of one generation.
+    std::map<Generation, size_t> active_indexes;
+    for (Snapshot snapshot : catalog.snapshots.get_entries()) {
+        if (std::ranges::count(snapshot.pending_hold_ids, id) > 0) snapshot.state = SnapshotState::kActive;
+        snapshot.pending_hold_ids.clear();
+        if (!snapshot.is_active() || active_indexes.emplace(snapshot.generation, snapshots.size()).second) {
+            snapshots.push_back(std::move(snapshot));
+            continue;
+        }
+        Snapshot& merged = snapshots[active_indexes.at(snapshot.generation)];
+        merged.members.insert(merged.members.end(), snapshot.members.begin(), snapshot.members.end());
+        std::ranges::sort(merged.members, {}, &SnapshotMember::volume);
+        merged.lock_end_time_ms = std::max(merged.lock_end_time_ms, snapshot.lock_end_time_ms);
+    }
+    catalog.snapshots = SnapshotTable(std::move(snapshots));
+    rename_duplicate_snapshots(catalog);
+}
 
 OmittedDatasets remove_unrestorable_datasets(Catalog& catalog, std::span<const Checkpoint> checkpoints) {
     finish_deletions(catalog);

@@ -17,4 +17,8 @@ struct OmittedDatasets {
 // `checkpoints` is indexed by shard.
 OmittedDatasets remove_unrestorable_datasets(Catalog& catalog, std::span<const Checkpoint> checkpoints);
 
+// Undoes the snapshot deletions that followed the creation of hold `id`. A later snapshot of the same name and volume
+// gets a numeric suffix.
+void undelete_kept_snapshots(Catalog& catalog, HoldId id);
+
 }  // namespace vdarray

@@ -435,7 +435,10 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
     const ArrayId array_id = state.catalog_root.array_id;
     Result<Catalog> catalog = decode_catalog(state.catalog_root.checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
-    if (selected.hold) revive_kept_volumes(*catalog, state.hold_id);
+    if (selected.hold) {
+        revive_kept_volumes(*catalog, state.hold_id);
+        undelete_kept_snapshots(*catalog, state.hold_id);
+    }
     if (catalog->topology.drives.empty()) {
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array_id, config.get_drive_group_count()));
         catalog->topology =

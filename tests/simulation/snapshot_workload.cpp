@@ -236,13 +236,7 @@ Task<> SnapshotWorkload::run_random_operations() {
         chain_.resume_writes();
         co_await sleep_for(context_.random.generate_log_duration(1ms, kMaxOperationDelay));
         if (!scheduled_hold_.empty()) co_await request_hold(std::exchange(scheduled_hold_, {}));
-        const bool is_hold_active = std::ranges::any_of(
-            scenario_.array.get_catalog()->holds, [](const auto& entry) { return is_hold_taken(entry.second.state); });
         co_await run_random_operation();
-        if (is_hold_active) continue;
-        std::erase_if(held_exports_, [this](const std::string& name) {
-            return !snapshots_.contains(name) && !chain_.get_images().contains(name);
-        });
     }
 }
 

@@ -25,7 +25,7 @@ public:
     // The next random operation requests this hold.
     void schedule_hold(std::string name) { scheduled_hold_ = std::move(name); }
     bool is_hold_scheduled() const { return !scheduled_hold_.empty(); }
-    // The volumes and snapshots that existed from that request until the hold was active.
+    // The volumes and snapshots that existed at that request.
     const std::set<std::string>& get_held_exports() const { return held_exports_; }
     // While allowed, a read may fail, but must not return wrong data.
     void set_read_errors_allowed(bool is_allowed) { are_read_errors_allowed_ = is_allowed; }

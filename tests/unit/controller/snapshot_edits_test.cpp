@@ -148,6 +148,29 @@ TEST_F(SnapshotEditsTest, RestoreOmitsAWholeSnapshotIfOneShardLacksItsMarker) {
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, IsEmpty());
 }
 
+TEST_F(SnapshotEditsTest, PendingHoldKeepsDeletedSnapshotsUntilItIsActive) {
+    constexpr HoldId kHoldId = 7;
+    take_snapshot("earlier");
+    take_snapshot("s");
+    ASSERT_EQ(delete_snapshot(catalog, "earlier"), Status());
+    catalog.holds[kHoldId] = {.name = "nightly"};
+    ASSERT_EQ(delete_snapshot(catalog, "wal@s"), Status());
+    take_snapshot("s", {kWal});
+    apply_removals();
+    const Result<Catalog> held_catalog = decode_catalog(encode_catalog(catalog));
+    ASSERT_EQ(held_catalog.status(), Status());
+
+    catalog.holds.at(kHoldId).state = HoldState::kActive;
+    apply_removals();
+    EXPECT_FALSE(is_retained({BranchId{kWal}, 2}));
+
+    catalog = *held_catalog;
+    undelete_kept_snapshots(catalog, kHoldId);
+    EXPECT_THAT(remove_unrestorable_datasets(catalog, make_checkpoints(catalog, {3, 3})).snapshot_names, IsEmpty());
+    EXPECT_THAT(list_snapshots(), ElementsAre("data@s", "wal@s", "wal@s-2"));
+    EXPECT_EQ(catalog.snapshots.get_entries().size(), 2);
+}
+
 TEST_F(SnapshotEditsTest, RestoreKeepsALateCloneWhoseSourceIsPurged) {
     take_snapshot("old");
     ASSERT_EQ(clone_snapshot(catalog, "data@old", "staging"), Status());
