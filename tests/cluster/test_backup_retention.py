@@ -137,7 +137,9 @@ def test_a_deletion_that_is_rerouted_after_its_token_check_keeps_the_holds_of_th
     array, bucket_proxy, backup_directory = backup
     paths = list(backup_directory.glob("*+strips+*"))
     with run_bucket_proxy(EXAMPLE_CONFIG, backup_directory) as backup_proxy:
-        bucket_proxy.set_fault(lambda request: request.operation == "DELETE" and backup_proxy.forward_request(request))
+        # A manifest that stayed in the array's bucket would prevent the deletion of its strips.
+        bucket_proxy.set_fault(lambda request: request.operation == "DELETE" and "/points/" not in request.target
+                               and backup_proxy.forward_request(request))
         collect_held_strips(array, backup_directory)
         wait_until(lambda: array.sum_metric(DELETION_METRIC, CONTROLLERS) > 0, "the deletion has run")
         bucket_proxy.set_fault(None)
