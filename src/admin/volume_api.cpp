@@ -122,6 +122,7 @@ public:
     Result<Json> clone_snapshot(const ApiRequest& request) {
         const Result<CloneRequest> clone = read_clone_request(request.body);
         RETURN_IF_ERROR(clone.status());
+        RETURN_IF_ERROR(check_are_undamaged({clone->snapshot}));
         const auto update = [clone](Catalog& catalog) {
             RETURN_IF_ERROR(vdarray::clone_snapshot(catalog, clone->snapshot, clone->name));
             return vdarray::change_volume(catalog, clone->name, {.space_limits = clone->space_limits});
@@ -154,6 +155,11 @@ public:
     Result<Json> clone_volume_group(const ApiRequest& request) {
         const Result<CloneRequest> clone = read_clone_request(request.body);
         RETURN_IF_ERROR(clone.status());
+        const Result<CatalogSnapshot> current_catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(current_catalog.status());
+        if (const auto names = list_volume_group_snapshots(**current_catalog, request.name, clone->snapshot);
+            names.ok())
+            RETURN_IF_ERROR(check_are_undamaged(*names));
         const auto update = [volume_group = request.name, clone](Catalog& catalog) {
             RETURN_IF_ERROR(vdarray::clone_volume_group(catalog, volume_group, clone->snapshot, clone->name));
             return change_volume_group(catalog, clone->name, clone->space_limits);
@@ -251,11 +257,30 @@ public:
     }
 
 private:
+    // A branch of a damaged snapshot would serve other blocks than the snapshot had, without a read error.
+    Status check_are_undamaged(const std::vector<std::string>& snapshot_names) {
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const ArrayStatus status = controller_.get_view().status;
+        for (const ShardStatus& shard : status.shards) {
+            for (const VolumeDataset dataset : shard.damaged_snapshots) {
+                const std::optional<Volume> snapshot = (*catalog)->find_snapshot(dataset);
+                if (!snapshot || std::ranges::count(snapshot_names, snapshot->name) == 0) continue;
+                return make_error(StatusCode::kFailedPrecondition,
+                                  "snapshot {0} was damaged by a forced takeover; use another one, and run "
+                                  "`vdarray snapshot delete {0}`",
+                                  snapshot->name);
+            }
+        }
+        return {};
+    }
+
     Result<Json> apply_rollback(const ApiRequest& request, const std::vector<std::string>& names) {
         Result<CatalogSnapshot> catalog = controller_.read_catalog();
         RETURN_IF_ERROR(catalog.status());
         const Result<RollbackScope> scope = get_rollback_scope(**catalog, names);
         RETURN_IF_ERROR(scope.status());
+        RETURN_IF_ERROR(check_are_undamaged(names));
         if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller_, scope->volumes));
 
         const auto undo_name = std::make_shared<std::string>();

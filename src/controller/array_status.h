@@ -75,6 +75,7 @@ struct ShardStatus {
     ArrayId origin_id = 0;                                // See Lineage. Only the catalog shard reports it.
     std::vector<RestorePointKey> foreign_restore_points;  // Likewise. A fork of the array has uploaded them.
     uint64_t snapshot_bytes = 0;                          // See StoreStatus.
+    std::vector<VolumeDataset> damaged_snapshots;         // See ShardDatasets. Up to kMaxReportedSnapshotCount.
 
     // The next two are meaningful during PlaintextStage::kInSegments.
     uint64_t plaintext_bytes = 0;       // In segments and unflushed records.
@@ -88,7 +89,7 @@ struct ShardStatus {
                           replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
                           holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
-                          snapshot_bytes, plaintext_bytes, is_plaintext_removed)
+                          snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots)
 };
 
 struct ControllerStatus {

@@ -61,6 +61,8 @@ def test_snapshot_of_lost_writes_stays_damaged_until_it_is_deleted(make_cluster)
     write_and_snapshot(cluster, volume, "lost")
     force_copied_log_devices(cluster, DRIVES[7:], [OBJECT_STORE])
     assert_export_damaged(cluster, f"{volume}@lost")
+    assert "was damaged" in cluster.get_cli_error("volume", "clone", f"{volume}@lost", "copy")
+    assert "was damaged" in cluster.get_cli_error("volume", "rollback", f"{volume}@lost", "--force")
 
     # The repeated marker is first in the log, and then flushed.
     cluster.write_volume(volume, os.urandom(MIB))

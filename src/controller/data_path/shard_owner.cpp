@@ -509,8 +509,11 @@ ShardStatus ShardOwner::get_status() const {
     store.redundancy.is_fork_running = log_.is_fork_running();
     store.redundancy.root_revision = log_.get_root().revision;
     store.redundancy.copied_root_revision = log_.get_copied_revision();
+    std::vector<VolumeDataset> damaged_snapshots;
     if (!is_replaying_headers_) {
         for (const VolumeDataset dataset : datasets_.list_damaged_datasets(*catalog_)) {
+            if (!dataset.is_head() && damaged_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount)
+                damaged_snapshots.push_back(dataset);
             if (dataset.is_head()) {
                 store.redundancy.unreadable_volumes.push_back(get_version_tree().find_dataset(dataset)->volume);
             } else if (store.redundancy.unreadable_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount) {
@@ -547,6 +550,7 @@ ShardStatus ShardOwner::get_status() const {
             .lost_map_volume_limit = log_.get_root().lineage.lost_map_volume_limit,
             .wait = get_wait(),
             .snapshot_bytes = store.snapshot_bytes,
+            .damaged_snapshots = std::move(damaged_snapshots),
             .plaintext_bytes = store.plaintext_bytes +
                                (plaintext_removal_ <= PlaintextRemoval::kFlushing ? store.usage.unflushed_bytes : 0),
             .is_plaintext_removed = plaintext_removal_ == PlaintextRemoval::kComplete};
