@@ -27,7 +27,14 @@ public:
         timer.start(generate_delay(), [this] { workload_.schedule_hold(kHoldName); });
         run_faults();
         while (timer.is_pending() || workload_.is_hold_scheduled()) run_operations();
-        if (!context_.try_run_task(scenario_.admin.create_hold(kHoldName), kCompletionTimeout))
+        // A second request would replace the pending hold with a later one.
+        const auto is_hold_active = [this] {
+            const CatalogSnapshot catalog = scenario_.array.get_catalog();
+            return catalog && std::ranges::any_of(catalog->holds, [](const auto& entry) {
+                       return entry.second.name == kHoldName && entry.second.state == HoldState::kActive;
+                   });
+        };
+        if (!context_.wait_until(is_hold_active, kCompletionTimeout))
             context_.abort_run("progress", "the hold stays pending");
         run_operations();
         scenario_.read_back_volumes();
