@@ -42,6 +42,9 @@ Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMer
     co_return round_up(length, kSectorSize);
 }
 
+// The last element is the number of missing strips, or kDriveGroupSize for a run that could not be read.
+using SegmentDamage = std::set<std::tuple<ShardId, SegmentId, size_t>>;
+
 struct InspectionContext {
     Runtime runtime;
     Runtime bucket;  // Has the object store that holds the roots.
@@ -50,6 +53,7 @@ struct InspectionContext {
     const RestorePoint& point;
     // Those whose strips have all been read and are valid, also for an earlier manifest.
     std::set<std::pair<ShardId, SegmentId>>& verified_segments;
+    SegmentDamage& damage;
 };
 
 // A running array deletes a segment only after it has copied a root that omits it. An absent strip therefore counts
@@ -144,6 +148,10 @@ private:
                           address_.array_id, address_.shard, min_drive_count);
     }
 
+    void record_unreadable_run(const RunReference& run) {
+        context_.damage.emplace(address_.shard, run.address.segment, kDriveGroupSize);
+    }
+
     // Returns true if one of them is lost.
     Task<Result<bool>> load_new_runs(ManifestState state) {
         std::erase_if(state.runs, [this](const RunReference& run) { return loaded_runs_.contains(encode(run)); });
@@ -156,6 +164,7 @@ private:
         for (size_t index = 0; const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
             if (!run.ok() && !absl::IsDataLoss(run.status())) co_return run.status();
             has_loss |= !run.ok();
+            if (!run.ok()) record_unreadable_run(state.runs[index]);
             loaded_runs_[encode(state.runs[index++])] = run.value_or(nullptr);
         }
         co_return has_loss;
@@ -226,6 +235,7 @@ private:
             const auto missing = missing_strip_counts_.find(segment.id);
             if (missing == missing_strip_counts_.end()) continue;
             result_.missing_strip_count += missing->second;
+            context_.damage.emplace(address_.shard, segment.id, missing->second);
             (kDriveGroupSize - missing->second < kDataStripCount ? lost_segments : degraded_segments)
                 .insert(segment.id);
         }
@@ -247,6 +257,7 @@ private:
             co_await find_datasets_in_segments(reader_, runs_, *catalog_.version_tree, segments);
         if (!absl::IsDataLoss(found.status())) co_return found;
         const RunList scanned_runs = runs_;
+        for (const RunPointer& run : runs_) record_unreadable_run(run->reference);
         CO_RETURN_IF_ERROR(co_await load_newest_root());
         if (std::ranges::search(runs_, scanned_runs).empty()) co_return make_changed_map_error();
         add_volumes_below(catalog_.next_volume_id, found.emplace().volumes);
@@ -569,6 +580,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     std::set<std::pair<ShardId, SegmentId>> verified_segments;
     std::optional<RestorePoint> newest_incomplete_point;
     uint64_t previous_missing_count = UINT64_MAX;
+    std::optional<SegmentDamage> previous_damage;
     // A running array deletes the objects of a manifest only after it has uploaded a later one.
     for (int change_count = 0; change_count < kMaxManifestChangeCount;) {
         Result<RestorePoint> point = co_await load_catalog(bucket, config, selected);
@@ -576,7 +588,8 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         point->bucket = array.bucket;
         CO_RETURN_IF_ERROR(load_data_keys(*point, array, config.encryption.keys));
         for (const Catalog& later : array.selected.later_catalogs) remove_revoked_tokens(point->catalog, later);
-        auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments});
+        SegmentDamage damage;
+        auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments, damage});
         CO_RETURN_IF_ERROR(shards.status());
         point->shards = *std::move(shards);
         if (!point->instant_ms) reconcile_with_catalog(*point);
@@ -591,6 +604,9 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
             if (*has_predecessor) continue;
         }
         if (lacks_data && newest_incomplete_point) co_return *std::move(newest_incomplete_point);
+        // These strips were missing before this manifest was read, so no deletion of garbage explains them.
+        if (previous_damage && std::ranges::includes(*previous_damage, damage)) co_return point;
+        previous_damage = std::move(damage);
         const Result<bool> has_successor = co_await select_successor(bucket, selected);
         CO_RETURN_IF_ERROR(has_successor.status());
         if (!*has_successor) co_return point;

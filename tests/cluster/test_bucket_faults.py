@@ -299,26 +299,31 @@ def test_no_strip_is_uploaded_after_the_route_changes_to_another_bucket(proxy, c
     assert list((tmp_path / "other").glob("*+strips+*")) == []
 
 
-def upload_root_per_listing(proxy, cluster, tmp_path, flush_counts, options):
+def upload_root_per_listing(proxy, cluster, tmp_path, flush_counts, options, damaged_root_count=None):
     """Stops the array. Each listing then uploads its next root, which adds segments that lack one strip each.
 
     The root is in the object that a verification with `options` reads: a manifest, or the shard's root copy.
+    Segments that are added after the first `damaged_root_count` roots keep all their strips.
     """
     write_new_volume(cluster)
     shard = f"{cluster.list_volumes()['volume']['shard']:04x}"
     root_pattern = f"*+roots+{shard}+*" if "--newest-shards" in options else "*+points+*"
     roots = []
+    kept_paths = set()
     for flush_count in flush_counts:
+        earlier_paths = set((tmp_path / "objects").iterdir())
         for index in range(flush_count):
             with cluster.open_volume("volume") as handle:
                 handle.pwrite(os.urandom(4 * KIB), (1 + len(roots)) * MIB + index * 4 * KIB)
             wait_for_restore_point(cluster)
+        if damaged_root_count is not None and len(roots) >= damaged_root_count:
+            kept_paths |= set((tmp_path / "objects").glob("*+strips+*")) - earlier_paths
         path = max((tmp_path / "objects").glob(root_pattern))
         roots.append(Request("PUT", f"/{BUCKET}/{path.name.replace('+', '/')}", body=path.read_bytes()))
         proxy.set_fault(lambda request: request.operation == "DELETE" and Response(204))
     cluster.stop()
     for pattern in ["*+strips+0000+*", "*+strips+0007+*", "*+points+*", root_pattern]:
-        for path in list((tmp_path / "objects").glob(pattern)):
+        for path in set((tmp_path / "objects").glob(pattern)) - kept_paths:
             proxy.forward_request(Request("DELETE", f"/{BUCKET}/{path.name.replace('+', '/')}"))
     proxy.forward_request(roots.pop(0))
 
@@ -340,3 +345,9 @@ def test_bucket_verification_checks_the_segments_of_a_root_that_arrives_meanwhil
     upload_root_per_listing(proxy, cluster, tmp_path, [1, 1], options)
     report = verify_bucket(cluster, "--quick", *options)
     assert report["missing_strip_count"] == report["segment_count"] > 1
+
+
+@pytest.mark.parametrize("options", [[], ["--newest-shards"]], ids=["manifests", "root_copies"])
+def test_bucket_verification_of_a_running_array_reports_strips_that_stay_missing(proxy, cluster, tmp_path, options):
+    upload_root_per_listing(proxy, cluster, tmp_path, [1, 1, 1, 1], options, damaged_root_count=1)
+    assert "missing redundancy: volume" in cluster.get_cli_error("array", "verify", "--bucket-only", *options)
