@@ -8,7 +8,7 @@ from records import TOKEN_NAME, Violation
 # For each command, a pattern for its record's description. The group is the first volume or snapshot that it names.
 DESCRIPTION_PATTERNS = {
     ("snapshot", "create"): r'POST /v1/snapshots .*"name":"([^"]+)"',
-    ("snapshot", "delete"): r'DELETE /v1/snapshots/([^?]+)',
+    ("snapshot", "delete"): r'POST /v1/snapshot-deletions.*"snapshots":\["([^"]+)"',
     ("volume", "clone"): r'POST /v1/clones .*"snapshot":"([^"]+)"',
     ("volume", "rollback"): r'POST /v1/rollbacks.*"snapshots":\["([^"]+)"',
     ("volume", "delete"): r'DELETE /v1/volumes/([^?]+)',
