@@ -35,7 +35,7 @@ The fifth drive accounts for most of the median latency, and the socket sampling
 larger window lowers it. The gap to 0.2.0 can be overstated: its arrays had only 3 bursts each, against 20, and so less garbage collection.
 The check of the route to the bucket and the frontends' other bookkeeping were not switched off, and no takeover was measured.
 
-**Cost.** A reply can wait for the next view check. [Performance](../docs/performance.md) has the figures.
+**Cost.** A reply can wait for the next view check. [Performance](measurements-0.5.md) has the figures.
 
 **Tests.** `WriteLatencyTest.ViewChecksAddFewPacketsToWritesOnAnotherDriveGroup` and `WriteSequencerCostTest`.
 
@@ -70,5 +70,5 @@ In three alternated runs, the longest write took 1.4, 6.3 and 3.1 s, against 9.7
 | `WriteSequencer` skips the writes that it knows to be blocked | Halves its own CPU time, but only until a volume's first backlog is served. Not kept. |
 
 **Still open.** The survivor had not caught up in 5 of 7 takeovers with the fix, and `reference` and `pause-200ms` still reach a p99 of seconds
-on a busy host, as does 0.2.0 ([figures](../docs/performance.md)). The busiest worker gets 73,000 writes/s. With a backlog, a worker of the smaller array served 70,000 to
+on a busy host, as does 0.2.0 ([figures](measurements-0.5.md)). The busiest worker gets 73,000 writes/s. With a backlog, a worker of the smaller array served 70,000 to
 100,000 in most seconds. The cost of the view checks is the best lead. Only the benchmarks (`make benchmark-test`) show this: on shared CPUs, a smaller array could not tell the versions apart.
