@@ -21,6 +21,9 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kConcurrentShardCount = 4;
+// Small segments are read concurrently, because the bucket's latency limits their rate.
+constexpr size_t kMaxBatchSegmentCount = 4;
+constexpr uint64_t kBatchSize = 8 * kMiB;
 constexpr int kMaxRootChangeCount = 20;
 constexpr int kMaxManifestChangeCount = 8;
 
@@ -209,20 +212,33 @@ private:
     }
 
     Task<Status> count_missing_strips() {
-        for (const RunMerger merger(reader_, runs_); const SegmentUsage& segment : merger.get_segments()) {
-            if (!checked_segments_.insert(segment.id).second) continue;
-            CO_RETURN_IF_ERROR(check_drive_group(segment.id));
-            const std::pair key(address_.shard, segment.id);
-            const bool reads_data = context_.options.reads_data && !context_.verified_segments.contains(key);
-            const Result<std::vector<ArrayId>> array_ids =
-                co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, reads_data);
-            CO_RETURN_IF_ERROR(array_ids.status());
-            result_.array_ids.insert(array_ids->begin(), array_ids->end());
-            if (array_ids->size() < kDriveGroupSize) {
-                missing_strip_counts_[segment.id] = kDriveGroupSize - array_ids->size();
-            } else if (reads_data) {
-                context_.verified_segments.insert(key);
+        const RunMerger merger(reader_, runs_);
+        for (std::span<const SegmentUsage> remaining = merger.get_segments(); !remaining.empty();) {
+            std::vector<Task<Status>> checks;
+            for (uint64_t batch_size = 0;
+                 !remaining.empty() && checks.size() < kMaxBatchSegmentCount && batch_size < kBatchSize;
+                 remaining = remaining.subspan(1)) {
+                if (!checked_segments_.insert(remaining.front().id).second) continue;
+                batch_size += remaining.front().stored_bytes;
+                checks.push_back(check_segment(remaining.front()));
             }
+            for (const Status& status : co_await await_all(std::move(checks))) CO_RETURN_IF_ERROR(status);
+        }
+        co_return Status();
+    }
+
+    Task<Status> check_segment(SegmentUsage segment) {
+        CO_RETURN_IF_ERROR(check_drive_group(segment.id));
+        const std::pair key(address_.shard, segment.id);
+        const bool reads_data = context_.options.reads_data && !context_.verified_segments.contains(key);
+        const Result<std::vector<ArrayId>> array_ids =
+            co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, reads_data);
+        CO_RETURN_IF_ERROR(array_ids.status());
+        result_.array_ids.insert(array_ids->begin(), array_ids->end());
+        if (array_ids->size() < kDriveGroupSize) {
+            missing_strip_counts_[segment.id] = kDriveGroupSize - array_ids->size();
+        } else if (reads_data) {
+            context_.verified_segments.insert(key);
         }
         co_return Status();
     }
