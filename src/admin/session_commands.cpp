@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/nbd_sessions.h"
+#include "catalog/nbd_sessions.h"
 
 namespace vdarray {
 
@@ -15,7 +15,7 @@ Json describe_sessions(const Catalog& catalog, const SessionTable& sessions) {
                                     {"host", session.host_name},
                                     {"address", session.address},
                                     {"connection_count", session.count_connections()},
-                                    {"is_outdated", is_session_outdated(catalog, session)}});
+                                    {"is_outdated", is_session_outdated(catalog, key, session)}});
         }
     }
     return descriptions;
@@ -31,7 +31,7 @@ Result<SessionTable> select_outdated_sessions(const Catalog& catalog, const std:
             if (session.address != address && (client.empty() || session.host_name != client)) continue;
             is_client_known = true;
             if (!volume_names.empty() && std::ranges::count(volume_names, get_session_volume_name(key)) == 0) continue;
-            if (is_session_outdated(catalog, session)) selected[key].push_back(session);
+            if (is_session_outdated(catalog, key, session)) selected[key].push_back(session);
         }
     }
     if (is_client_known || catalog.hosts.contains(client)) return selected;

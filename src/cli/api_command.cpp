@@ -33,8 +33,26 @@ void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminCl
     });
 }
 
+std::shared_ptr<std::string> add_volume_group_option(CLI::App& command, const std::string& description) {
+    auto volume_group = add_value<std::string>(command, "--group", "GROUP", description);
+    command.get_option("--group")->check(make_non_empty_check());
+    return volume_group;
+}
+
+std::function<void(Json&)> add_seconds_option(CLI::App& command, const std::string& name, const char* field,
+                                              const std::string& description) {
+    const auto duration_ns = add_value<std::optional<int64_t>>(command, name, "DURATION", description);
+    command.get_option(name)->transform(make_duration_parser());
+    return [=](Json& body) {
+        if (*duration_ns) body[field] = std::chrono::ceil<std::chrono::seconds>(Duration(**duration_ns)).count();
+    };
+}
+
 Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,
                            const std::string& name, const std::string& suffix, const Json& body) {
+    if (kind == "volume" && name.find('@') != std::string::npos) {
+        return make_error(StatusCode::kInvalidArgument, "{:?} is a snapshot name; see `vdarray snapshot --help`", name);
+    }
     RETURN_IF_ERROR(validate_name(name, kind + " name"));
     return client.call(method, fmt::format("/v1/{}s/{}{}", kind, name, suffix), body);
 }

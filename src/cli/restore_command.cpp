@@ -1,6 +1,7 @@
 #include "cli/restore_command.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include "cli/output.h"
 #include "common/unix_time.h"
@@ -39,11 +40,24 @@ void print_volumes(const RestorePoint& point) {
         table.push_back({volume.at("name"), format_cell(volume.at("restore_point")), volume.at("data")});
     }
     print_table(table);
+    if (const std::vector<std::string>& names = point.omitted_datasets.snapshot_names; !names.empty()) {
+        fmt::print("Snapshots that are not in the restore point: {}\n", fmt::join(names, ", "));
+    }
+    if (const std::vector<std::string>& names = point.omitted_datasets.volume_names; !names.empty()) {
+        fmt::print("Volumes that are not in the restore point: {}\n", fmt::join(names, ", "));
+    }
     if (point.instant_ms) {
         fmt::print("\nAll volumes are from one instant, {}.\n", format_unix_time(*point.instant_ms));
     } else {
         fmt::print("\nNote that {}.\n", kSeparateInstantsWarning);
     }
+}
+
+std::vector<std::string> list_token_names(const Catalog& catalog) {
+    std::vector<std::string> names;
+    names.reserve(catalog.tokens.size());
+    for (const auto& [name, token] : catalog.tokens) names.push_back(name);
+    return names;
 }
 
 Json describe_restored_array(const RestoredArray& array) {
@@ -62,6 +76,10 @@ Json describe_restored_array(const RestoredArray& array) {
             {"is_source_running", array.is_source_running},
             {"missing_strip_count", array.source.count_missing_strips()},
             {"volumes", describe_volumes(array.source)},
+            {"snapshot_count", array.catalog.snapshots.get_member_count()},
+            {"omitted_snapshots", array.source.omitted_datasets.snapshot_names},
+            {"omitted_volumes", array.source.omitted_datasets.volume_names},
+            {"tokens", list_token_names(array.catalog)},
             {"shards", shards}};
 }
 
@@ -94,12 +112,17 @@ void print_restored_array(const RestoredArray& array) {
 }
 
 Status restore_array_from_file(const std::string& config_path, const RestoreOptions& options, bool is_json) {
-    const Result<Config> config = load_node_config(config_path);
+    const Result<Config> config = load_controller_config(config_path);
     RETURN_IF_ERROR(config.status());
     const Result<RestoredArray> array = run_restore_array(*config, options);
     RETURN_IF_ERROR(array.status());
     if (!array->source.omission.ok()) fmt::print(stderr, "warning: {}\n", get_message(array->source.omission));
     if (is_json && !array->source.instant_ms) fmt::print(stderr, "warning: {}\n", kSeparateInstantsWarning);
+    if (!array->catalog.tokens.empty()) {
+        fmt::print(stderr,
+                   "warning: the new array accepts these tokens, even one whose revocation the bucket lacks: {}\n",
+                   fmt::join(list_token_names(array->catalog), ", "));
+    }
     const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
         return shard.root.checkpoint.catalog_version > array->source.catalog.version;
     };
@@ -231,9 +254,9 @@ Status verify_bucket(const std::string& config_path, const ArraySelection& selec
     return status;
 }
 
-void add_restore_command(CLI::App& group) {
+void add_restore_command(CLI::App& parent) {
     CLI::App& command =
-        *group.add_subcommand("restore", "Format blank drives as a new array with the volumes of one in a bucket");
+        *parent.add_subcommand("restore", "Format blank drives as a new array with the volumes of one in a bucket");
     command.footer("The source is only read. Writes after its newest restore point are not restored.");
     const auto config_path = std::make_shared<std::string>();
     add_config_option(command, *config_path);

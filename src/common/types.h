@@ -44,7 +44,7 @@ constexpr uint32_t kMaxTransferSize = 32 * kMiB;
 
 constexpr size_t kControllerCount = 2;
 constexpr size_t kDriveGroupSize =
-    7;  // Drive `index` is slot `index % kDriveGroupSize` of group `index / kDriveGroupSize`.
+    7;  // Drive `index` is slot `index % kDriveGroupSize` of drive group `index / kDriveGroupSize`.
 constexpr size_t kDataFragmentCount = 2;
 constexpr size_t kWriteQuorum = 4;
 constexpr size_t kFenceQuorum = 5;
@@ -75,10 +75,16 @@ using Sequence = uint64_t;  // The first record of a shard has sequence 1.
 using ShardId = uint16_t;   // Data shards are 0 to shard_count - 1.
 using ControllerIndex = uint8_t;
 
+// A volume writes to a branch, which belongs to a family. See format/versions.h.
+enum class BranchId : uint32_t {};
+enum class FamilyId : uint32_t {};
+constexpr uint32_t to_number(BranchId branch) { return static_cast<uint32_t>(branch); }
+constexpr uint32_t to_number(FamilyId family) { return static_cast<uint32_t>(family); }
+
 constexpr size_t kMaxShardCount = 256;
 constexpr ShardId kCatalogShard = 0xffff;
 
-// Consecutive pairs of shards share a group, so that each controller owns shards of every group.
+// Consecutive pairs of shards share a drive group, so that each controller owns shards of every drive group.
 constexpr size_t get_shard_drive_group(ShardId shard, size_t drive_group_count) {
     return shard == kCatalogShard ? 0 : shard / kControllerCount % drive_group_count;
 }

@@ -4,29 +4,43 @@
 #include <functional>
 #include <memory>
 
-#include "controller/catalog.h"
+#include "catalog/catalog.h"
 #include "controller/close_monitor.h"
 #include "controller/host_path.h"
+#include "format/versions.h"
 #include "io/runtime.h"
 
 namespace vdarray {
 
-// kEnforceCatalog completes once the shard's owner enforces the grants of IoRequest::catalog_version, and every write
-// that it admitted under an older catalog has committed.
-enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kEnforceCatalog, kDropVolume };
+enum class IoOperation : uint8_t {
+    kRead,
+    kWrite,
+    kZeroRange,
+    kGetAllocation,
+    // Completes once the shard's owner enforces the grants of IoRequest::catalog_version, and every write that it
+    // admitted under an older catalog has committed.
+    kEnforceCatalog,
+    kDropVolume,  // IoRequest::volume is the id of a family.
+    kGetChanges,
+    // The rest are not scheduled. See data_path/snapshot_requests.h.
+    kGetSnapshotUsage,
+    kPrepareMarker,
+    kOrderMarker,
+    kReleaseMarker,
+};
 
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
     uint64_t host = 0;          // Hash of the host NQN or NBD client id. 0: anonymous, never held.
     uint64_t association = 0;   // Unique per NVMe association, exclusive NBD connection or NBD client generation.
-    uint64_t proof_token = 0;   // See IoStatus::kNeedsProof.
+    uint64_t proof_id = 0;      // See IoStatus::kNeedsProof.
     bool is_multipath = false;  // The host sends its requests to whichever controller owns the shard.
     // Unless 0, the write gets kNeedsProof if the owner has refused any since it reported this
     // IoResult::refusal_version.
     uint64_t expected_refusal_version = 0;
     uint64_t exclusive_host = 0;  // Hash of the name of an exclusive NBD host, or 0. Equals `host` without a client id.
 
-    VDARRAY_FIELDS(host, association, proof_token, is_multipath, expected_refusal_version, exclusive_host)
+    VDARRAY_FIELDS(host, association, proof_id, is_multipath, expected_refusal_version, exclusive_host)
 };
 
 using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.
@@ -48,15 +62,21 @@ struct IoRequest {
     WriterIdentity writer;
     Buffer data;  // For kWrite. The write buffer retains it, so a frontend must not pass a slice of a larger one.
     ConnectionId connection = 0;
+    VolumeDataset dataset;         // Branch 0 stands for the first branch of `volume`.
+    VolumeDataset base_dataset;    // For kGetChanges: a snapshot.
+    uint8_t pause_timeout_ms = 0;  // For kOrderMarker.
     // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
     HostKey host;
     uint64_t catalog_version = 0;
-    std::optional<Instant> arrival_time;          // At this machine, for the reported latency. Default: at the router.
     std::optional<Instant> limit_deadline;        // From then on, the limit of its volume does not delay it.
     std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
     std::optional<RequestStream> stream;          // For a resubmitted write: IoResult::stream of its refusal.
 
-    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, host, catalog_version)
+    VolumeDataset get_dataset() const {
+        return {dataset.branch == kNoBranch ? BranchId{volume} : dataset.branch, dataset.generation};
+    }
+    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, dataset, base_dataset, pause_timeout_ms, host,
+                   catalog_version)
 };
 
 // Returns the number of bytes that the request or its result carries.
@@ -71,7 +91,7 @@ enum class IoStatus : uint8_t {
     kDataLoss,
     // The write came from an association other than the one last recorded for its host and volume. The frontend must
     // obtain proof, begun after this result, that the host still uses the association, and then submit the request
-    // again with IoResult::proof_token. One proof serves all results received before it began. This can repeat.
+    // again with IoResult::proof_id. One proof serves all results received before it began. This can repeat.
     kNeedsProof,
     kCancelled,  // By VolumeService::cancel_requests, or for lack of a proof. A multipath host sends it again.
     kDeferred,   // Only from an owner to a router, which keeps the piece for the next epoch.
@@ -91,17 +111,22 @@ struct ReadVersion {
 
 struct IoResult {
     IoStatus status = IoStatus::kOk;
-    uint64_t proof_token = 0;
-    std::vector<AllocationExtent> extents;  // For kGetAllocation: a non-empty prefix of the range.
-    Buffer data;                            // For kRead.
-    ReadVersion version;                    // For a piece of a kRead.
-    uint8_t backpressure = 0;               // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
-    uint64_t refusal_version =
-        0;  // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
+    uint64_t proof_id = 0;
+    // A non-empty prefix of the range, for kGetAllocation. For kGetChanges, `is_allocated` means that it may differ.
+    std::vector<AllocationExtent> extents;
+    Buffer data;                      // For kRead.
+    ReadVersion version;              // For a piece of a kRead.
+    uint8_t backpressure = 0;         // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
+    bool is_backlogged = false;       // Its flow was, when its last piece started.
+    std::vector<Buffer> data_pieces;  // Replaces `data` for a kRead that was split, so that no copy joins the pieces.
+    // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
+    uint64_t refusal_version = 0;
     uint64_t local_mutation_count = 0;  // For a piece of a mutation. See data_path/confirmation_queue.h.
     RequestStream stream;               // For kNeedsProof. Set by the router.
 
-    VDARRAY_FIELDS(status, proof_token, extents, version, backpressure, refusal_version, local_mutation_count)
+    // Returns the consecutive parts of a kRead's data.
+    std::span<Buffer> get_read_data() { return data_pieces.empty() ? std::span(&data, 1) : std::span(data_pieces); }
+    VDARRAY_FIELDS(status, proof_id, extents, version, backpressure, refusal_version, local_mutation_count)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;
@@ -156,9 +181,12 @@ public:
     virtual HostPathList get_host_paths(size_t /*worker_index*/) { return nullptr; }
 };
 
+class TrafficMeter;
+
 struct FrontendWorker {
     Runtime runtime;
     VolumeService& service;
+    TrafficMeter& traffic_meter;
 };
 
 // The references outlive the frontend.

@@ -57,6 +57,7 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       bucket_access_(bucket_access),
       urgent_reader_(runtime.executor, device, metrics, FragmentReader::Order::kArrival),
       bulk_reader_(runtime.executor, device, metrics, FragmentReader::Order::kPosition),
+      eraser_(runtime.executor, device, strips),
       lookup_tasks_(runtime.executor),
       pending_replies_(runtime.executor),
       pending_probes_(runtime.executor) {
@@ -224,6 +225,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
         presences_[request.controller] = {*request.presence, now, caller.channel.get()};
         directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
     }
+    if (request.must_erase_free_space) eraser_.start_erasure();
     DriveHeartbeat::Reply reply{.member = member_,
                                 .array_id = device_.get_array_id(),
                                 .catalog_epoch = get_catalog_epoch(device_.get_metadata(kCatalogShard)),
@@ -235,7 +237,8 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .uptime = now - start_time_,
                                 .is_log_hung = device_.is_hung(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
-                                .local_disk = strips_.get_status()};
+                                .local_disk = strips_.get_status(),
+                                .unerased_bytes = eraser_.get_remaining_bytes()};
     if (request.presence) reply.refusals = directory_.list_refusals(now);
     for (size_t index = 0; index < kControllerCount; ++index) {
         if (const auto& received = presences_[index])
@@ -310,9 +313,9 @@ void LogService::handle_request(Caller caller, const ExchangeLogProgress& reques
     if (request.array_id != device_.get_array_id()) return caller.send_reply(ExchangeLogProgress::Reply{});
     for (const LogProgressEntry& entry : request.entries) device_.record_log_progress(entry);
     device_.record_watermarks(request.watermarks);
-    device_.raise_token_serial_numbers(request.token_serial_numbers);
+    device_.raise_beacon_serial_numbers(request.beacon_serial_numbers);
     const ExchangeLogProgress::Reply reply{device_.get_log_progress(), device_.get_watermarks(),
-                                           device_.get_token_serial_numbers()};
+                                           device_.get_beacon_serial_numbers()};
     if (!request.must_be_durable) return caller.send_reply(reply);
     pending_replies_.spawn(forward_result(device_.store_log_progress(),
                                           [caller = std::move(caller), reply](Unit) { caller.send_reply(reply); }));

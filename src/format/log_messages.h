@@ -28,12 +28,12 @@ struct ControllerPresence {
     Epoch last_view;                                  // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
-    bool has_recent_fault = false;    // It is active, and has just been paused or cut off from the catalog's drives.
-    bool may_write_tokens = false;    // See CloneDetector.
-    bool has_detected_clone = false;  // Another process keeps replacing its token.
+    bool has_recent_fault = false;   // It is active, and has just been paused or cut off from the catalog's drives.
+    bool may_write_beacons = false;  // See ForkDetector.
+    bool has_detected_fork = false;  // Another process keeps replacing its beacon.
 
     VDARRAY_TAGGED_FIELDS(fitness, partial_fitness, lateness, is_handing_over, is_active, has_recent_fault,
-                          reachable_slots, last_view, node, may_write_tokens, has_detected_clone)
+                          reachable_slots, last_view, node, may_write_beacons, has_detected_fork)
 };
 
 struct ObservedPresence {
@@ -99,16 +99,18 @@ struct DriveHeartbeat {
         std::array<std::optional<ObservedPresence>, kControllerCount> controllers;
         LocalDiskStatus local_disk;
         ObjectStoreStatus object_store;
+        uint64_t unerased_bytes = 0;  // 0 once this process has fulfilled `must_erase_free_space`.
 
         VDARRAY_TAGGED_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, log_durable_position,
                               device_id, has_copied_catalog, uptime, is_log_hung, shards_to_flush, refusals,
-                              controllers, local_disk, object_store)
+                              controllers, local_disk, object_store, unerased_bytes)
     };
 
     ControllerIndex controller = 0;
     std::optional<ControllerPresence> presence;  // Sent by one connection per controller.
+    bool must_erase_free_space = false;          // True during PlaintextStage::kInFreeSpace.
 
-    VDARRAY_TAGGED_FIELDS(controller, presence)
+    VDARRAY_TAGGED_FIELDS(controller, presence, must_erase_free_space)
 };
 
 struct ShardEpoch {

@@ -36,13 +36,14 @@ enum class MessageType : uint16_t {
     kReportStrip = 50,
     kDeleteStrips = 51,
     kVerifyObject = 52,
+    kConfirmReplies = 53,
 
     // format/live_set_messages.h
     kUpdateLiveSet = 64,
-    kReadBucketToken = 65,
+    kReadBucketBeacon = 65,
     kSetBucketVerdict = 66,
     kVerifyStrips = 67,
-    kSetExpectedToken = 68,
+    kSetExpectedBeacon = 68,
 
     // controller/peer_messages.h
     kPeerHeartbeat = 80,
@@ -58,6 +59,13 @@ enum class MessageType : uint16_t {
     kForwardedResult = 90,
     kMarkerRequest = 91,
     kRelayObjectRequest = 110,
+
+    // controller/traffic_messages.h
+    kGetVolumeReport = 140,
+    kGetTrafficHistory = 141,
+
+    // controller/control_plane/event_exchange.h
+    kGetPendingEvents = 142,
 };
 
 }  // namespace vdarray

@@ -1,4 +1,4 @@
-// The root: the durable description of one shard, replicated on the log devices of its group.
+// The root: the durable description of one shard, replicated on the log devices of its drive group.
 #pragma once
 
 #include <algorithm>
@@ -9,8 +9,10 @@
 #include "common/codec.h"
 #include "common/offset_bitmap.h"
 #include "common/types.h"
+#include "format/encryption_state.h"
 #include "format/lineage.h"
 #include "format/object_keys.h"
+#include "format/retained_datasets.h"
 #include "format/timeline.h"
 
 namespace vdarray {
@@ -61,10 +63,14 @@ struct Checkpoint {
     uint64_t catalog_version = 0;
     // The shard's last deletions in that catalog. An older catalog can list these volumes, whose data may be gone.
     std::vector<VolumeId> deleted_volumes;
-    bool may_be_outdated = false;  // A forced takeover has accepted it, although a later one may have existed.
+    bool may_be_outdated = false;        // A forced takeover has accepted it, although a later one may have existed.
+    DataKeyNumber highest_data_key = 0;  // An older catalog can lack it.
+    RetainedSnapshots retained_snapshots;
+    std::optional<RetainedHeads> retained_heads;  // Absent if they are unknown or too many.
 
     VDARRAY_TAGGED_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms, kSinceVersion3,
-                          catalog_version, deleted_volumes, may_be_outdated)
+                          catalog_version, deleted_volumes, may_be_outdated, kSinceVersion4, highest_data_key,
+                          retained_snapshots, retained_heads)
 };
 
 // Unique within a history of an array, and ascending in the order of the instants.
@@ -137,7 +143,7 @@ struct Root {
     std::optional<ReportedCheckpoint> reported_checkpoint;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
     LaggingMembers lagging_members;
-    uint64_t catalog_change_time_ms = 0;  // Only format version 3 sets it.
+    uint64_t catalog_change_time_ms = 0;  // Unix time of the catalog's last takeover or update.
     // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
     uint64_t accepted_loss_time_ms = 0;
     TimelineHistory history;  // Only of the catalog. The `view` of a data shard names its timelines.

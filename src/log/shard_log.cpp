@@ -55,7 +55,10 @@ Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
             root.checkpoint = std::move(checkpoint);
             root.applied_pieces = std::move(applied_pieces);
             root.commit_sequence = std::max(queue_.get_commit_sequence(), root.checkpoint.flushed_sequence);
-            if (root.shard == kCatalogShard) restore_point_.record_root_change(root);
+            if (root.shard == kCatalogShard) {
+                root.catalog_change_time_ms = runtime_.executor.get_unix_time_ms();
+                restore_point_.record_root_change(root);
+            }
             restore_point_.set_change_time(root);
             while (root.ranges.size() > 1 && root.ranges[1].first_sequence <= root.checkpoint.flushed_sequence + 1) {
                 root.ranges.erase(root.ranges.begin());
@@ -153,6 +156,11 @@ Task<> ShardLog::confirm_restart() {
     // A restore reads the highest copy, so the shard is acquired again with a higher epoch.
     if (verdict.highest_epoch > get_root().epoch) co_return on_rejection({.epoch = verdict.highest_epoch});
     co_await roots_.update([](Root& root) { root.unconfirmed_restart.reset(); });
+    restart_confirmed_.notify_all();
+}
+
+Task<> ShardLog::wait_until_restart_confirmed() const {
+    while (get_root().unconfirmed_restart) co_await restart_confirmed_.wait();
 }
 
 // After the flush, the next takeover finds nothing to repair.

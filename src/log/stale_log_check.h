@@ -1,4 +1,4 @@
-// Detects a drive group that has restarted on old copies of its log devices, such as restored or cloned VMs.
+// Detects a drive group that has restarted on old copies of its log devices, such as restored or forked VMs.
 //
 // The evidence is any root or record that is known to have committed: from a root copy in the bucket, or from a
 // LogProgress. A takeover that depends on restarted drives stores no record or root before the verdict on their drive
@@ -9,6 +9,10 @@
 #include "log/recovery_plan.h"
 
 namespace vdarray {
+
+// Returns what is left of `timeout` since the unconfirmed restart, or 0 if there is none. Counting from the restart
+// keeps later failovers during the same bucket outage from waiting again.
+Duration get_remaining_restart_timeout(const Executor& executor, const Root& root, Duration timeout);
 
 struct RestartQuery {
     ArrayId array_id = 0;

@@ -144,6 +144,7 @@ private:
         timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
         Root root = make_successor_root(plan, promise_);
         if (root.shard == kCatalogShard) {
+            root.catalog_change_time_ms = executor_.get_unix_time_ms();
             root.history.start_timeline(drives_.get_random().generate_id(), root.epoch, plan.root.get_version());
         } else if (has_accepted_loss_ || plan.accepts_damage) {
             root.record_accepted_loss(executor_.get_unix_time_ms());
@@ -298,7 +299,8 @@ private:
         }
         for (const RecordHeader& header : lost_writes) {
             spdlog::error("shard {}: the forced takeover marks record {} as lost: volume={} offset={} length={}",
-                          promise_.shard, header.sequence, header.volume, header.offset, uint64_t{header.length});
+                          promise_.shard, header.sequence, to_number(header.branch), header.offset,
+                          uint64_t{header.length});
         }
     }
 

@@ -6,13 +6,15 @@
 #include "controller/control_plane/array_format.h"
 #include "rpc/channel.h"
 #include "segment/restore_source.h"
+#include "store/manifest.h"
 
 namespace vdarray {
 namespace {
 
-// The copies in the bucket can be older than the last epoch and the last volume id that the source used.
+// The copies in the bucket can be older than the last epoch, ids and generation that the source used.
 constexpr uint32_t kRestoredEpochGap = 1U << 16;
 constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
+constexpr Generation kRestoredGenerationGap = 1U << 16;
 
 constexpr Duration kDriveProbeTimeout = 2s;
 constexpr Duration kSourceStopTimeout = 15s;
@@ -35,7 +37,7 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
     return {};
 }
 
-// Tokens show nothing in a copy of the bucket, or if the source cannot upload. Its drives need no secret to answer.
+// Beacons show nothing in a copy of the bucket, or if the source cannot upload. Its drives need no secret to answer.
 Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
     bool is_served = false;
     ChannelHandler handler;
@@ -57,7 +59,7 @@ Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
     co_return is_served;
 }
 
-// The last token uploads of a stopped source can arrive late. Unlike renewals, they end.
+// The last beacon uploads of a stopped source can arrive late. Unlike renewals, they end.
 Task<ArrayActivity> probe_source(Runtime runtime, const ArraySummary& source, bool waits_for_stop) {
     const Instant deadline = runtime.executor.get_time() + kSourceStopTimeout;
     ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
@@ -110,10 +112,14 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
             fmt::join(source_ids, ", "));
     }
     advice += describe_holds(source);
-    const auto is_manifest = [](const StoredState& state) { return state.point_id.has_value(); };
-    if (!point.hold && source.selected.earlier_manifests.empty() &&
-        std::ranges::count_if(source.states.valid, is_manifest) > 1)
+    size_t manifest_count = 0;
+    for (const StoredState& state : source.states.valid)
+        manifest_count += state.point_id.has_value() + state.earlier_keys.size();
+    if (!point.hold && source.selected.earlier_manifests.empty() && manifest_count > 1)
         advice += "--newest-complete selects the newest restore point that lacks no data, however old.\n";
+    // The drives repair only live strips, and a restore point can need others.
+    if (!point.hold && point.instant_ms && !source.root_copies.empty())
+        advice += "--newest-shards selects each shard's newest state, which can be complete but is not one instant.\n";
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks data of these volumes: {}\n{}Put the missing objects back, or add "
                       "--accept-data-loss, after which reads of the lost ranges fail.",
@@ -158,10 +164,18 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
         }
     }
     catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
+    catalog.branches.next_branch_id = BranchId{to_number(catalog.branches.next_branch_id) + kRestoredVolumeIdGap};
+    for (const InspectedShard& shard : point.shards) {
+        catalog.branches.next_generation =
+            std::max(catalog.branches.next_generation, get_checkpoint_generation(shard.root.checkpoint) + 1);
+    }
+    catalog.branches.next_generation += kRestoredGenerationGap;
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
     catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
     if (!is_drill) catalog.restore.conflicting_ids = source.list_conflicting_arrays();
     catalog.holds.clear();
+    if (source.event_log.archived_batch_count > 0) catalog.event_log.source_id = source.array_id;
+    catalog.event_log.states.clear();
     catalog.bucket_locations.fill(get_bucket_location(config));
     // The logs are empty, so they start where those of a new array do.
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
@@ -169,7 +183,7 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     return catalog;
 }
 
-std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage) {
+std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage, Generation generation) {
     const Root& source = point.catalog_root;
     std::map<ShardId, Root> roots;
     roots[kCatalogShard] = {
@@ -177,6 +191,8 @@ std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lin
     for (const InspectedShard& shard : point.shards) {
         Root& root = roots[shard.root.shard] = {.checkpoint = shard.root.checkpoint, .lineage = lineage};
         root.lineage.lost_map_volume_limit = shard.root.lineage.lost_map_volume_limit;
+        // The origin of a rollback can be later than the checkpoint, and must not include the new writes.
+        set_checkpoint_generation(root.checkpoint, generation);
     }
     return roots;
 }
@@ -253,7 +269,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
         catalog.volume_creator_ids[first_unused_id] = catalog.array_id;
     }
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
-    CO_RETURN_IF_ERROR(co_await formatter.store_roots(catalog, lineage->first_epoch, make_roots(*point, *lineage)));
+    CO_RETURN_IF_ERROR(co_await formatter.store_roots(
+        catalog, lineage->first_epoch, make_roots(*point, *lineage, catalog.branches.next_generation - 1)));
     co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running};
 }
 

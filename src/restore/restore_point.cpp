@@ -2,7 +2,11 @@
 
 #include <ranges>
 
+#include "catalog/lost_map.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 #include "common/names.h"
+#include "encryption/block_cipher.h"
 #include "log/restore_point_manifests.h"
 #include "restore/bucket_segments.h"
 #include "restore/shard_root_reader.h"
@@ -17,18 +21,22 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kConcurrentShardCount = 4;
+// Small segments are read concurrently, because the bucket's latency limits their rate.
+constexpr size_t kMaxBatchSegmentCount = 4;
+constexpr uint64_t kBatchSize = 8 * kMiB;
 constexpr int kMaxRootChangeCount = 20;
 constexpr int kMaxManifestChangeCount = 8;
 
 // Returns the length of the block of `entry` up to the end of its last sector that is not known to be zero.
-Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMerger& merger, MapEntry entry) {
+Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMerger& merger, BlockCipher& cipher,
+                                         MapEntry entry) {
     std::vector<ChunkLocation> locations{entry.location};
     if (entry.is_incomplete())
-        std::ranges::copy(merger.get_incomplete_block(entry.keys.begin).older_chunks, std::back_inserter(locations));
+        std::ranges::copy(merger.get_incomplete_block(entry).older_chunks, std::back_inserter(locations));
     BlockImage image;
     for (const auto& [segment_index, offset, length, strip_index] : locations) {
         const ChunkAddress address{merger.get_segments()[segment_index].id, strip_index, offset, length};
-        const Status status = co_await fill_from_chunk(reader, {address, entry.keys.begin}, image);
+        const Status status = co_await fill_from_chunk(reader, {address, entry.keys.begin}, cipher, image);
         if (absl::IsDataLoss(status)) co_return kBlockSize;  // The missing objects can be put back.
         CO_RETURN_IF_ERROR(status);
     }
@@ -36,6 +44,9 @@ Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMer
     while (length > 0 && image.data.data()[length - 1] == 0) --length;
     co_return round_up(length, kSectorSize);
 }
+
+// The last element is the number of missing strips, or kDriveGroupSize for a run that could not be read.
+using SegmentDamage = std::set<std::tuple<ShardId, SegmentId, size_t>>;
 
 struct InspectionContext {
     Runtime runtime;
@@ -45,6 +56,7 @@ struct InspectionContext {
     const RestorePoint& point;
     // Those whose strips have all been read and are valid, also for an earlier manifest.
     std::set<std::pair<ShardId, SegmentId>>& verified_segments;
+    SegmentDamage& damage;
 };
 
 // A running array deletes a segment only after it has copied a root that omits it. An absent strip therefore counts
@@ -68,6 +80,7 @@ public:
             CO_RETURN_IF_ERROR(co_await find_extended_sizes());
         add_volumes_below(result_.root.lineage.lost_map_volume_limit, result_.unreadable_volumes);
         for (const RunPointer& run : runs_) {
+            result_.has_plaintext |= run->plaintext_segment_count > 0;
             for (const VolumeUsage& usage : run->footer.volumes) {
                 if (usage.volume >= catalog_.next_volume_id) result_.unknown_volumes.insert(usage.volume);
             }
@@ -138,6 +151,10 @@ private:
                           address_.array_id, address_.shard, min_drive_count);
     }
 
+    void record_unreadable_run(const RunReference& run) {
+        context_.damage.emplace(address_.shard, run.address.segment, kDriveGroupSize);
+    }
+
     // Returns true if one of them is lost.
     Task<Result<bool>> load_new_runs(ManifestState state) {
         std::erase_if(state.runs, [this](const RunReference& run) { return loaded_runs_.contains(encode(run)); });
@@ -150,6 +167,7 @@ private:
         for (size_t index = 0; const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
             if (!run.ok() && !absl::IsDataLoss(run.status())) co_return run.status();
             has_loss |= !run.ok();
+            if (!run.ok()) record_unreadable_run(state.runs[index]);
             loaded_runs_[encode(state.runs[index++])] = run.value_or(nullptr);
         }
         co_return has_loss;
@@ -162,7 +180,8 @@ private:
             runs_.erase(lost_run, runs_.end());
             // A collection pass cannot continue without all of its inputs.
             std::erase_if(runs_, [](const RunPointer& run) { return run->is_partial(); });
-            ManifestState readable_state;
+            if (!runs_.empty() && runs_.back()->footer.has_superseded_versions) runs_.pop_back();
+            ManifestState readable_state{.generation = state.generation};
             for (const RunPointer& run : runs_) readable_state.runs.push_back(run->reference);
             root.checkpoint.state = encode_manifest_state(readable_state);
             root.lineage.lost_map_volume_limit = catalog_.next_volume_id;
@@ -193,20 +212,33 @@ private:
     }
 
     Task<Status> count_missing_strips() {
-        for (const RunMerger merger(reader_, runs_); const SegmentUsage& segment : merger.get_segments()) {
-            if (!checked_segments_.insert(segment.id).second) continue;
-            CO_RETURN_IF_ERROR(check_drive_group(segment.id));
-            const std::pair key(address_.shard, segment.id);
-            const bool reads_data = context_.options.reads_data && !context_.verified_segments.contains(key);
-            const Result<std::vector<ArrayId>> array_ids =
-                co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, reads_data);
-            CO_RETURN_IF_ERROR(array_ids.status());
-            result_.array_ids.insert(array_ids->begin(), array_ids->end());
-            if (array_ids->size() < kDriveGroupSize) {
-                missing_strip_counts_[segment.id] = kDriveGroupSize - array_ids->size();
-            } else if (reads_data) {
-                context_.verified_segments.insert(key);
+        const RunMerger merger(reader_, runs_);
+        for (std::span<const SegmentUsage> remaining = merger.get_segments(); !remaining.empty();) {
+            std::vector<Task<Status>> checks;
+            for (uint64_t batch_size = 0;
+                 !remaining.empty() && checks.size() < kMaxBatchSegmentCount && batch_size < kBatchSize;
+                 remaining = remaining.subspan(1)) {
+                if (!checked_segments_.insert(remaining.front().id).second) continue;
+                batch_size += remaining.front().stored_bytes;
+                checks.push_back(check_segment(remaining.front()));
             }
+            for (const Status& status : co_await await_all(std::move(checks))) CO_RETURN_IF_ERROR(status);
+        }
+        co_return Status();
+    }
+
+    Task<Status> check_segment(SegmentUsage segment) {
+        CO_RETURN_IF_ERROR(check_drive_group(segment.id));
+        const std::pair key(address_.shard, segment.id);
+        const bool reads_data = context_.options.reads_data && !context_.verified_segments.contains(key);
+        const Result<std::vector<ArrayId>> array_ids =
+            co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, reads_data);
+        CO_RETURN_IF_ERROR(array_ids.status());
+        result_.array_ids.insert(array_ids->begin(), array_ids->end());
+        if (array_ids->size() < kDriveGroupSize) {
+            missing_strip_counts_[segment.id] = kDriveGroupSize - array_ids->size();
+        } else if (reads_data) {
+            context_.verified_segments.insert(key);
         }
         co_return Status();
     }
@@ -219,45 +251,61 @@ private:
             const auto missing = missing_strip_counts_.find(segment.id);
             if (missing == missing_strip_counts_.end()) continue;
             result_.missing_strip_count += missing->second;
+            context_.damage.emplace(address_.shard, segment.id, missing->second);
             (kDriveGroupSize - missing->second < kDataStripCount ? lost_segments : degraded_segments)
                 .insert(segment.id);
         }
-        if (context_.options.finds_degraded_volumes && !degraded_segments.empty())
-            CO_RETURN_IF_ERROR(co_await find_volumes(degraded_segments, result_.degraded_volumes));
-        co_return co_await find_volumes(lost_segments, result_.unreadable_volumes);
+        if (context_.options.finds_degraded_volumes && !degraded_segments.empty()) {
+            const Result<AffectedDatasets> degraded = co_await find_datasets(degraded_segments);
+            CO_RETURN_IF_ERROR(degraded.status());
+            result_.degraded_volumes = degraded->volumes;
+        }
+        const Result<AffectedDatasets> unreadable = co_await find_datasets(lost_segments);
+        CO_RETURN_IF_ERROR(unreadable.status());
+        result_.unreadable_volumes = unreadable->volumes;
+        result_.unreadable_snapshots = unreadable->snapshots;
+        co_return Status();
     }
 
-    Task<Status> find_volumes(const std::set<SegmentId>& segments, std::set<VolumeId>& volumes) {
-        if (segments.empty() && !may_have_lost_sectors(runs_)) co_return Status();
-        Result<std::set<VolumeId>> found = co_await find_volumes_in_segments(reader_, runs_, segments);
-        if (found.ok()) volumes = *found;
-        if (!absl::IsDataLoss(found.status())) co_return found.status();
+    Task<Result<AffectedDatasets>> find_datasets(const std::set<SegmentId>& segments) {
+        if (segments.empty() && !may_have_lost_sectors(runs_)) co_return AffectedDatasets();
+        Result<AffectedDatasets> found =
+            co_await find_datasets_in_segments(reader_, runs_, *catalog_.version_tree, segments);
+        if (!absl::IsDataLoss(found.status())) co_return found;
         const RunList scanned_runs = runs_;
+        for (const RunPointer& run : runs_) record_unreadable_run(run->reference);
         CO_RETURN_IF_ERROR(co_await load_newest_root());
         if (std::ranges::search(runs_, scanned_runs).empty()) co_return make_changed_map_error();
-        add_volumes_below(catalog_.next_volume_id, volumes);
-        co_return Status();
+        add_volumes_below(catalog_.next_volume_id, found.emplace().volumes);
+        co_return found;
     }
 
     // A volume can have grown after the catalog's copy. A later resize must not expose those blocks in place of zeros.
     Task<Status> find_extended_sizes() {
         const uint64_t catalog_version = result_.root.checkpoint.catalog_version;
         if (catalog_version != 0 && catalog_version <= catalog_.version) co_return Status();
-        RunMerger merger(reader_, runs_);
-        for (const auto& [id, volume] : catalog_.volumes) {
-            if (volume.shard != address_.shard || volume.is_deleting) continue;
-            merger.set_key_range({make_block_key(id, volume.size_bytes), make_block_key(id + 1, 0)});
+        KeyRing keys;
+        keys.set_keys(context_.point.data_keys, /*active_number=*/0);
+        BlockCipher cipher(keys, context_.runtime.random);
+        for (const Volume* catalog_entry : list_volume_entries(catalog_)) {
+            const Volume& volume = *catalog_entry;
+            if (volume.shard != address_.shard || volume.is_deleting || volume.is_snapshot()) continue;
+            const VersionFilter filter = *catalog_.version_tree->make_filter(volume.get_dataset());
+            const FamilyId family = filter.get_family();
+            RunMerger merger(reader_, runs_);  // The families of clones are not in ascending order.
+            merger.set_key_range({make_block_key(family, volume.size_bytes), make_end_key(family)});
             while (!merger.is_finished()) {
                 const Result<EntryList> entries = co_await merger.read_next_entries();
                 // assess_segments reports the volumes of a lost map.
                 if (!entries.ok()) co_return absl::IsDataLoss(entries.status()) ? Status() : entries.status();
                 for (const MapEntry& entry : *entries) {
-                    if (entry.is_tombstone()) continue;
+                    if (entry.is_tombstone() || !filter.is_visible(entry.version)) continue;
                     const uint64_t offset = get_block_offset(entry.keys.begin);
                     Result<size_t> length = kBlockSize;
-                    if (offset < volume.size_bytes) length = co_await read_nonzero_length(reader_, merger, entry);
+                    if (offset < volume.size_bytes)
+                        length = co_await read_nonzero_length(reader_, merger, cipher, entry);
                     CO_RETURN_IF_ERROR(length.status());
-                    if (offset + *length > volume.size_bytes) result_.extended_sizes[id] = offset + *length;
+                    if (offset + *length > volume.size_bytes) result_.extended_sizes[volume.id] = offset + *length;
                 }
             }
         }
@@ -266,7 +314,8 @@ private:
 
     void add_volumes_below(VolumeId limit, std::set<VolumeId>& volumes) const {
         for (const auto& [id, volume] : catalog_.volumes) {
-            if (id < limit && volume.shard == address_.shard) volumes.insert(id);
+            if (volume.shard == address_.shard && has_lost_map(*catalog_.version_tree, volume, limit))
+                volumes.insert(id);
         }
     }
 
@@ -290,15 +339,23 @@ Task<Result<InspectedShard>> inspect_shard(const InspectionContext& context, Sha
 // Undoes the deletions that followed the creation of hold `id`. A later volume of the same name gets its id as a
 // suffix.
 void revive_kept_volumes(Catalog& catalog, HoldId id) {
+    for (RecoverableVolume& deleted : std::exchange(catalog.recoverable_volumes, {})) {
+        if (std::ranges::count(deleted.volume.pending_hold_ids, id) > 0) {
+            catalog.volumes[deleted.volume.id] = deleted.volume;
+        } else {
+            catalog.recoverable_volumes.push_back(std::move(deleted));
+        }
+    }
     std::set<std::string> names;
     std::vector<Volume*> duplicates;
-    for (auto& [volume_id, volume] : catalog.volumes) {
-        if (std::ranges::count(volume.pending_hold_ids, id) > 0) {
-            volume.is_deleting = false;
-            volume.pending_hold_ids.clear();
+    for (const bool is_revived : {true, false}) {
+        for (auto& [volume_id, volume] : catalog.volumes) {
+            if ((std::ranges::count(volume.pending_hold_ids, id) > 0) != is_revived) continue;
+            if (is_revived) volume.is_deleting = false;
+            if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
         }
-        if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
     }
+    for (auto& [volume_id, volume] : catalog.volumes) volume.pending_hold_ids.clear();
     for (Volume* volume : duplicates) {
         const std::string name = volume->name;
         for (uint64_t number = volume->id; !names.insert(volume->name).second; ++number) {
@@ -311,14 +368,21 @@ void revive_kept_volumes(Catalog& catalog, HoldId id) {
 // A catalog that is older than a shard can lack a volume or a size, so only the writes before its commit are certain to
 // be restored. It can also list volumes whose data the shard has dropped.
 void reconcile_with_catalog(RestorePoint& point) {
+    std::map<VolumeId, std::vector<VolumeId>> family_volumes;
+    for (const Volume* volume : list_volume_entries(point.catalog)) {
+        if (volume->is_deleting || volume->is_snapshot()) continue;
+        family_volumes[to_number(point.catalog.version_tree->get_family(volume->get_dataset().branch))].push_back(
+            volume->id);
+    }
     for (InspectedShard& shard : point.shards) {
-        for (const auto& [id, size_bytes] : shard.extended_sizes) point.catalog.volumes.at(id).size_bytes = size_bytes;
+        for (const auto& [id, size_bytes] : shard.extended_sizes)
+            find_volume_entry(point.catalog, id)->size_bytes = size_bytes;
         Checkpoint& checkpoint = shard.root.checkpoint;
         if (checkpoint.catalog_version <= point.catalog.version) continue;
         bool has_known_deletion = false;
         for (const VolumeId id : checkpoint.deleted_volumes) {
-            if (point.catalog.find_volume(id) != nullptr) {
-                point.catalog.volumes.at(id).is_deleting = true;
+            if (family_volumes.contains(id)) {
+                for (const VolumeId volume : family_volumes.at(id)) purge_volume(point.catalog, volume);
             } else {
                 has_known_deletion |= id < point.catalog.next_volume_id;
             }
@@ -331,13 +395,77 @@ void reconcile_with_catalog(RestorePoint& point) {
     }
 }
 
+void omit_unrestorable_datasets(RestorePoint& point) {
+    std::vector<Checkpoint> checkpoints;
+    checkpoints.reserve(point.shards.size());
+    for (const InspectedShard& shard : point.shards) {
+        checkpoints.push_back(shard.root.checkpoint);
+        // Every read of a shard without a root fails, so its snapshots are kept for their members in other shards.
+        if (shard.is_root_lost) set_checkpoint_generation(checkpoints.back(), point.catalog.branches.next_generation);
+    }
+    point.omitted_datasets = remove_unrestorable_datasets(point.catalog, checkpoints);
+    if (point.omitted_datasets.freed_volume_names.empty()) return;
+    point.omission.Update(make_error(
+        StatusCode::kDataLoss,
+        "the copy of the catalog predates the deletion or rollback of these volumes, which cannot be restored: {}",
+        fmt::join(point.omitted_datasets.freed_volume_names, ", ")));
+}
+
+// The shards can be earlier or later than the catalog.
+void reconcile_encryption(RestorePoint& point) {
+    EncryptionState& state = point.catalog.encryption;
+    for (const InspectedShard& shard : point.shards) {
+        if (shard.has_plaintext) state.plaintext_stage = PlaintextStage::kInSegments;
+        const DataKeyNumber number = shard.root.checkpoint.highest_data_key;
+        if (number <= state.data_key_count) continue;
+        state.last_skipped_data_key = std::max(state.last_skipped_data_key, number);
+        point.omission.Update(make_error(StatusCode::kDataLoss,
+                                         "shard {} uses data key {}, and the copy of the catalog predates that key, so "
+                                         "blocks written since then are unreadable",
+                                         shard.root.shard, number));
+    }
+}
+
+void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog) {
+    if (newest_catalog.version <= catalog.version) return;
+    std::erase_if(catalog.tokens, [&](const auto& entry) {
+        const auto newest = newest_catalog.tokens.find(entry.first);
+        return newest == newest_catalog.tokens.end() || newest->second.digest != entry.second.digest;
+    });
+}
+
+// A later catalog has every earlier data key, so the current key restores a state from before a rotation.
+Status load_data_keys(RestorePoint& point, const ArraySummary& array, const KeyList& keys) {
+    EncryptionState& state = point.catalog.encryption;
+    PlaintextStage stage = state.plaintext_stage;
+    if (point.hold) {
+        stage = state.can_hold_have_plaintext(point.hold->catalog_version) ? PlaintextStage::kInSegments
+                                                                           : PlaintextStage::kNone;
+    }
+    for (const Catalog& later : array.selected.later_catalogs) {
+        if (!unwrap_data_keys(state, keys).ok() && later.encryption.data_key_count > state.data_key_count)
+            state = later.encryption;
+    }
+    state.plaintext_stage = stage;
+    Result<KeyList> data_keys = unwrap_data_keys(state, keys);
+    if (!data_keys.ok()) {
+        return make_error(data_keys.status().code(), "array {:016x} cannot be restored: {}", array.array_id,
+                          get_message(data_keys.status()));
+    }
+    point.data_keys = *std::move(data_keys);
+    return {};
+}
+
 // Returns a restore point without shards.
 Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, const SelectedState& selected) {
     const StoredState& state = *selected.catalog_state;
     const ArrayId array_id = state.catalog_root.array_id;
     Result<Catalog> catalog = decode_catalog(state.catalog_root.checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
-    if (selected.hold) revive_kept_volumes(*catalog, state.hold_id);
+    if (selected.hold) {
+        revive_kept_volumes(*catalog, state.hold_id);
+        undelete_kept_snapshots(*catalog, state.hold_id);
+    }
     if (catalog->topology.drives.empty()) {
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array_id, config.get_drive_group_count()));
         catalog->topology =
@@ -345,6 +473,7 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
     }
     // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
+    catalog->version_tree = make_version_tree(*catalog);
     RestorePoint point{.catalog = *std::move(catalog),
                        .catalog_root = state.catalog_root,
                        .hold = selected.hold,
@@ -378,6 +507,19 @@ Task<Result<std::vector<InspectedShard>>> inspect_shards(InspectionContext conte
     co_return shards;
 }
 
+// Returns true if one of the earlier manifests is readable. The newest of those then replaces the selected one.
+Task<Result<bool>> select_predecessor(Runtime bucket, SelectedState& selected) {
+    while (!selected.earlier_manifests.empty()) {
+        const Result<StoredState> state = co_await read_stored_state(bucket, selected.earlier_manifests.back());
+        selected.earlier_manifests.pop_back();
+        if (absl::IsNotFound(state.status()) || absl::IsDataLoss(state.status())) continue;
+        CO_RETURN_IF_ERROR(state.status());
+        selected.catalog_state = selected.base_state = *state;
+        co_return true;
+    }
+    co_return false;
+}
+
 // Returns true if the array has uploaded a descendant of the selected manifest, which then replaces it.
 Task<Result<bool>> select_successor(Runtime bucket, SelectedState& selected) {
     if (!selected.follows_new_points) co_return false;
@@ -407,6 +549,16 @@ std::vector<InspectedVolume> RestorePoint::list_volumes() const {
         const InspectedShard& shard = shards.at(volume.shard);
         volumes.push_back({volume.name, instant_ms.value_or(shard.root.checkpoint.restore_point_ms),
                            shard.unreadable_volumes.contains(id), shard.degraded_volumes.contains(id)});
+    }
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        for (const SnapshotMember& member : snapshot.members) {
+            const Volume* source = catalog.find_volume(member.volume);
+            if (source != nullptr &&
+                shards.at(source->shard).unreadable_snapshots.contains({member.branch, snapshot.generation})) {
+                volumes.push_back(
+                    {source->name + '@' + snapshot.name, snapshot.creation_time_ms, /*is_unreadable=*/true});
+            }
+        }
     }
     return volumes;
 }
@@ -444,24 +596,33 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     std::set<std::pair<ShardId, SegmentId>> verified_segments;
     std::optional<RestorePoint> newest_incomplete_point;
     uint64_t previous_missing_count = UINT64_MAX;
+    std::optional<SegmentDamage> previous_damage;
     // A running array deletes the objects of a manifest only after it has uploaded a later one.
     for (int change_count = 0; change_count < kMaxManifestChangeCount;) {
         Result<RestorePoint> point = co_await load_catalog(bucket, config, selected);
         CO_RETURN_IF_ERROR(point.status());
         point->bucket = array.bucket;
-        auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments});
+        CO_RETURN_IF_ERROR(load_data_keys(*point, array, config.encryption.keys));
+        for (const Catalog& later : array.selected.later_catalogs) remove_revoked_tokens(point->catalog, later);
+        SegmentDamage damage;
+        auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments, damage});
         CO_RETURN_IF_ERROR(shards.status());
         point->shards = *std::move(shards);
         if (!point->instant_ms) reconcile_with_catalog(*point);
+        reconcile_encryption(*point);
+        omit_unrestorable_datasets(*point);
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;
         if (lacks_data && !selected.earlier_manifests.empty()) {
-            if (!newest_incomplete_point) newest_incomplete_point = *std::move(point);
-            selected.catalog_state = selected.base_state = selected.earlier_manifests.back();
-            selected.earlier_manifests.pop_back();
-            continue;
+            if (!newest_incomplete_point) newest_incomplete_point = *point;
+            const Result<bool> has_predecessor = co_await select_predecessor(bucket, selected);
+            CO_RETURN_IF_ERROR(has_predecessor.status());
+            if (*has_predecessor) continue;
         }
         if (lacks_data && newest_incomplete_point) co_return *std::move(newest_incomplete_point);
+        // These strips were missing before this manifest was read, so no deletion of garbage explains them.
+        if (previous_damage && std::ranges::includes(*previous_damage, damage)) co_return point;
+        previous_damage = std::move(damage);
         const Result<bool> has_successor = co_await select_successor(bucket, selected);
         CO_RETURN_IF_ERROR(has_successor.status());
         if (!*has_successor) co_return point;

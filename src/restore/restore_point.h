@@ -6,6 +6,7 @@
 #include "common/config.h"
 #include "format/root.h"
 #include "restore/bucket_discovery.h"
+#include "restore/restorable_datasets.h"
 
 namespace vdarray {
 
@@ -14,13 +15,15 @@ struct InspectedShard {
     Root root;
     bool is_root_copy_absent = false;  // `root` is that of a manifest or a hold instead.
     bool is_root_lost = false;         // `root` is a placeholder, and every volume is unreadable.
+    bool has_plaintext = false;
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
     std::set<VolumeId> unknown_volumes;           // They have data, and the catalog is too old to list them.
     std::map<VolumeId, uint64_t> extended_sizes;  // The end of the data, if that is beyond the catalog's size.
     std::set<VolumeId> unreadable_volumes;
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
-    std::set<ArrayId> array_ids;          // Of the prefixes that hold its strips.
+    std::set<VolumeDataset> unreadable_snapshots;
+    std::set<ArrayId> array_ids;  // Of the prefixes that hold its strips.
 };
 
 struct InspectedVolume {
@@ -39,9 +42,12 @@ struct RestorePoint {
     TimelineId timeline_id = kNoTimeline;
     // Unix time of the instant that all volumes share. Absent if each shard has its own.
     std::optional<uint64_t> instant_ms;
-    bool has_later_shards = false;  // See SelectedState.
-    Status omission;                // kDataLoss if the bucket has evidence of data that this restore point omits.
+    bool has_later_shards = false;     // See SelectedState.
+    Status omission;                   // kDataLoss if the bucket has evidence of data that this restore point omits.
+    OmittedDatasets omitted_datasets;  // They were removed from `catalog`.
+    KeyList data_keys;
 
+    // Also lists the snapshots that are unreadable.
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
     std::set<ArrayId> list_array_ids() const;
@@ -55,6 +61,7 @@ struct InspectionOptions {
     bool extends_volumes = false;         // See InspectedShard::extended_sizes.
 };
 
+// Fails before it reads a shard unless `config` has the array's key.
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,
                                                  InspectionOptions options);
 

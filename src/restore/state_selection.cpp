@@ -75,6 +75,20 @@ public:
         return uses_root_copies ? select_root_copies(*head) : select_manifest(*head);
     }
 
+    std::vector<Catalog> list_later_catalogs(const StoredState& selected) const {
+        const auto is_descendant = [&](const StoredState& state) { return graph_.is_ancestor(selected, state); };
+        StateList states;
+        for (const ArraySummary& copy : copies_) {
+            if (const StoredState* newest = find_newest_state(filter_states(list_states_in(copy), is_descendant)))
+                states.push_back(newest);
+        }
+        std::ranges::sort(states, {}, &StoredState::get_version);
+        std::vector<Catalog> catalogs;
+        for (const StoredState* state : states)
+            catalogs.push_back(decode_catalog(state->catalog_root.checkpoint.state).value());
+        return catalogs;
+    }
+
 private:
     StateList list_states_in(const ArraySummary& copy) const {
         StateList states;
@@ -84,7 +98,7 @@ private:
         return states;
     }
 
-    std::set<Epoch> list_views(const StoredState& head) const {
+    std::set<Epoch> list_datasets(const StoredState& head) const {
         std::set<Epoch> views;
         for (const auto& [timeline_id, view] : graph_.list_ancestors(head)) views.insert(view);
         return views;
@@ -115,12 +129,12 @@ private:
     // The root copies of the data shards then belong to the catalog's root copy, but not necessarily to a hold.
     Epoch get_first_known_view(const StoredState& head) const {
         const bool has_catalog_copy = std::ranges::count(states_, kNoHold, &StoredState::hold_id) > 0;
-        return head.has_timelines() || has_catalog_copy ? *list_views(head).begin() : Epoch{};
+        return head.has_timelines() || has_catalog_copy ? *list_datasets(head).begin() : Epoch{};
     }
 
     // A view after that of `head` can be a successor whose catalog was not uploaded, or a fork.
     Status check_root_copy_views(const StoredState& head, bool uses_root_copies) const {
-        const std::set<Epoch> views = list_views(head);
+        const std::set<Epoch> views = list_datasets(head);
         const Epoch first_view = get_first_known_view(head);
         for (const ArraySummary& copy : copies_) {
             for (const auto& [shard, root] : copy.root_copies) {
@@ -253,16 +267,19 @@ private:
             result.follows_new_points = false;
             result.corrupt_keys.clear();
             for (const StoredState* state : filter_states(list_states_in(copy), is_manifest)) {
-                if (state->get_version() < newest->get_version()) result.earlier_manifests.push_back(*state);
+                std::ranges::copy(state->earlier_keys, std::back_inserter(result.earlier_manifests));
+                if (state->get_version() == newest->get_version()) continue;
+                result.earlier_manifests.push_back(
+                    {array_id_, state->hold_id, *state->point_id, state->get_timeline_id()});
             }
-            std::ranges::sort(result.earlier_manifests, {}, &StoredState::get_version);
+            std::ranges::sort(result.earlier_manifests, {}, &RestorePointKey::id);
         }
         return selected;
     }
 
     std::function<bool(Epoch)> make_view_filter(const StoredState& head) const {
         if (!selection_.timeline_id) return [](Epoch /*view*/) { return true; };
-        const std::set<Epoch> views = list_views(head);
+        const std::set<Epoch> views = list_datasets(head);
         std::set<Epoch> foreign_views;
         for (const StoredState* state : list_states(copies_)) {
             if (!graph_.is_ancestor(*state, head)) foreign_views.insert(state->catalog_root.epoch);
@@ -309,7 +326,14 @@ private:
 }  // namespace
 
 Result<std::vector<ArraySummary>> select_state(std::span<const ArraySummary> copies, const ArraySelection& selection) {
-    return StateSelector(copies, selection).select_copies();
+    StateSelector selector(copies, selection);
+    Result<std::vector<ArraySummary>> selected = selector.select_copies();
+    RETURN_IF_ERROR(selected.status());
+    for (ArraySummary& copy : *selected) {
+        if (const std::optional<StoredState>& state = copy.selected.catalog_state)
+            copy.selected.later_catalogs = selector.list_later_catalogs(*state);
+    }
+    return selected;
 }
 
 }  // namespace vdarray

@@ -3,7 +3,7 @@
 namespace vdarray {
 
 void LostSectorSet::update_sectors(const VolumeRange& range, bool is_lost) {
-    if (range.length == 0) return;
+    if (range.length == 0 || (!is_lost && blocks_.empty())) return;
     const KeyRange keys = range.get_overlapped_keys();
     if (is_lost) {
         for (BlockKey key = keys.begin; key < keys.end; ++key) blocks_[key] |= range.get_sectors(key);
@@ -15,13 +15,13 @@ void LostSectorSet::update_sectors(const VolumeRange& range, bool is_lost) {
     }
 }
 
-std::vector<VolumeId> LostSectorSet::list_volumes() const {
-    std::vector<VolumeId> volumes;
+std::vector<BranchId> LostSectorSet::list_branches() const {
+    std::vector<BranchId> branches;
     for (auto block = blocks_.begin(); block != blocks_.end();
-         block = blocks_.lower_bound(make_block_key(volumes.back() + 1, 0))) {
-        volumes.push_back(get_block_volume(block->first));
+         block = blocks_.lower_bound(make_end_key(branches.back()))) {
+        branches.push_back(get_block_branch(block->first));
     }
-    return volumes;
+    return branches;
 }
 
 }  // namespace vdarray

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Writes tests/data/array-VERSION.tar.xz: a small stopped array, which every later version must be able to open.
 
-The archive holds `array`, the directory of a local array without its secrets, and `expected`: `catalog.json`, and the
-start of each volume as the bucket has it (VOLUME.flushed) and as it was last acknowledged (VOLUME.acknowledged).
+The archive holds `array`, the directory of a local array with no secret but its key, and `expected`: `catalog.json`,
+and the start of each volume as the bucket has it (VOLUME.flushed) and as last acknowledged (VOLUME.acknowledged).
 From 0.2.0, the array has a hold, with the contents VOLUME.held.
 """
 
@@ -98,6 +98,15 @@ def remove_machine_state(cluster):
     path.write_text(json.dumps(document, indent=2))
 
 
+def write_image(cluster, image_path):
+    remove_machine_state(cluster)
+    run_command(
+        "tar", "--create", "--xz", "--sparse", "--hole-detection=raw", "--sort=name", "--owner=0", "--group=0",
+        "--exclude=logs", "--exclude=array.secret", "--exclude=admin.token",
+        f"--file={image_path}", f"--directory={cluster.scratch_directory}", "array", "expected",
+    )
+
+
 def main():
     image_path = IMAGE_DIRECTORY / f"array-{run_vdarray('--version').stdout.split()[-1]}.tar.xz"
     if image_path.exists():
@@ -108,12 +117,7 @@ def main():
         expected_directory = cluster.scratch_directory / "expected"
         expected_directory.mkdir()
         fill_array(cluster, expected_directory)
-        remove_machine_state(cluster)
-        run_command(
-            "tar", "--create", "--xz", "--sparse", "--hole-detection=raw", "--sort=name", "--owner=0", "--group=0",
-            "--exclude=logs", "--exclude=array.secret", "--exclude=admin.token",
-            f"--file={image_path}", f"--directory={cluster.scratch_directory}", "array", "expected",
-        )
+        write_image(cluster, image_path)
     print(f"wrote {image_path}: {image_path.stat().st_size} bytes")
 
 

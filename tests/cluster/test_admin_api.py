@@ -5,30 +5,17 @@ import os
 import re
 import socket
 import tarfile
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 import jsonschema
 import pytest
 import yaml
 
-from harness import CONTROLLERS, DRIVES, HTTP_OPENER, MIB, REPOSITORY, run_command, run_vdarray, wait_until
+from admin_requests import send_request
+from harness import CONTROLLERS, DRIVES, MIB, REPOSITORY, run_command, run_vdarray, wait_until
 
-UNCONDITIONAL_CHANGES = {"createVolumes", "addHost", "addHold", "startVerification"}
-
-
-def send_request(cluster, method, path, body=None, node="controller-0", token=None, extra_headers=None):
-    """Returns the HTTP status and the response body."""
-    data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-    headers = {"Authorization": f"Bearer {token or cluster.get_token()}", "Content-Type": "application/json"}
-    headers |= extra_headers or {}
-    request = urllib.request.Request(cluster.get_admin_url(node) + path, data, headers, method=method)
-    try:
-        with HTTP_OPENER.open(request, timeout=30) as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
+UNCONDITIONAL_CHANGES = {"createVolumes", "createSnapshot", "createToken", "cloneSnapshot", "cloneVolumeGroup",
+                         "addHost", "addHold", "startVerification", "loadSecret", "retireSecrets"}
 
 
 def make_strict(schema):
@@ -59,9 +46,21 @@ def test_a_base_version_above_the_current_one_is_refused(shared_cluster):
 def test_every_operation_matches_the_openapi_description(cluster, node):
     document = yaml.safe_load(send_request(cluster, "GET", "/v1/openapi.yaml", node=node)[1])
     request_bodies = {
-        "createVolumes": {"names": ["example"], "size_bytes": MIB},
+        "createVolumes": {"names": ["example"], "size_bytes": MIB, "group": "example"},
+        "deleteSnapshots": {"snapshots": ["example@listed"]},
+        "lockSnapshot": {"lock_seconds": 3600},
+        "changeVolumeGroup": {"quota_bytes": MIB},
+        "cloneVolumeGroup": {"snapshot": "example", "name": "clones"},
+        "rollBackVolumeGroup": {"snapshot": "example"},
         "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
+        "createSnapshot": {"name": "example", "volumes": ["example"]},
+        "addSchedule": {"name": "example", "has_all_volumes": True, "interval_seconds": 3600, "keep_count": 1},
+        "cloneSnapshot": {"snapshot": "example@example", "name": "clone"},
+        "rollBackVolumes": {"snapshots": ["example@example"]},
+        "undeleteVolume": {"name": "undeleted"},
         "addHold": {"name": "example"},
+        "retireSecrets": {"secret_id": "unknown"},
+        "createToken": {"name": "example"},
         "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
         "changeVolume": {"iops_limit": 10},
         "changeHost": {"multi_conn": True},
@@ -75,11 +74,21 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         for method, operation in methods.items()
         if method != "parameters" and path.startswith("/v1/")
     ]
+    for _ in ["undeleteVolume", "purgeVolume"]:
+        cluster.create_volumes("example")
+        cluster.run_cli("volume", "delete", "example")
     # Creation first and deletion last, so that the other operations find the volume and the host.
+    operations.sort(key=lambda entry: entry[2]["operationId"] == "deleteVolume")
     operations.sort(key=lambda entry: (entry[0] == "DELETE", entry[2]["operationId"][:3] not in ("cre", "add")))
     for method, path, operation in operations:
         body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
         assert send_request(cluster, method, path, node=node, token="wrong", body=body)[0] == 401
+        if operation["operationId"] == "deleteSnapshots":
+            cluster.run_cli("snapshot", "create", "listed", "example")
+        if operation["operationId"] == "lockSnapshot":
+            cluster.create_volumes("locked")
+            cluster.run_cli("snapshot", "create", "locked", "locked")
+            path = path.replace("example", "locked")
         if operation["operationId"] == "getVerification":
             verification = json.loads(send_request(cluster, "POST", "/v1/verifications", {}, node)[1])
             path = path.replace("example", verification["id"])
@@ -90,8 +99,8 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
             http_status, text = send_request(cluster, method, path, body, node, extra_headers=other_headers)
             assert http_status == 428 and name in text, (method, path, text)
         http_status, text = send_request(cluster, method, path, body, node, extra_headers=headers)
-        # test_runbooks.py and test_bucket_damage.py have the states in which these are accepted.
-        if operation["operationId"] in ("forceTakeover", "adoptBucket"):
+        # test_runbooks.py, test_bucket_damage.py and test_encryption.py have the states in which these are accepted.
+        if operation["operationId"] in ("forceTakeover", "adoptBucket", "rotateKey", "retireSecrets"):
             assert http_status == 409 and json.loads(text)["error"]
             continue
         assert http_status == 200, (method, path, text)
@@ -111,6 +120,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         ({"names": ["a"], "size_bytes": "1GiB"}, 400),
         ({"names": ["a"]}, 400),
         ({"names": ["a"], "size_bytes": MIB, "volume_group": "db"}, 400),
+        ({str(index): 0 for index in range(80_000)}, 400),
         (b" " * 2 * MIB, 413),
     ],
     ids=lambda value: str(value)[:40],
@@ -237,7 +247,8 @@ def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
 
     health_series = 'vdarray_array_health{health="healthy"}'
     wait_until(lambda: shared_cluster.get_metrics("controller-1")[health_series] == 1, f"{health_series} is 1")
-    samples = shared_cluster.get_metrics("controller-1") | shared_cluster.get_metrics("drive-00")
+    samples = shared_cluster.get_metrics("controller-1", shared_cluster.get_token())
+    samples |= shared_cluster.get_metrics("drive-00")
     rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
     used_metrics = {metric for rule in rules for metric in re.findall(r"vdarray_\w+", rule["expr"])}
     absent_metrics = used_metrics - {series.partition("{")[0] for series in samples}
@@ -263,7 +274,8 @@ def test_the_support_bundle_has_no_secrets_or_volume_data(cluster):
     assert b"ledger" in files["volumes.json"] and b"starting vdarray" in files["drive-00.recent-log.json"]
     assert {"vdarray.toml", "drive-13.log", "drive-13.metrics.txt.error", "controller-1.metrics.txt"} <= set(files)
     command_lines = [Path(f"/proc/{cluster.get_node(name)['pid']}/cmdline").read_bytes() for name in CONTROLLERS]
-    secrets = [(cluster.directory / name).read_bytes().strip() for name in ("admin.token", "array.secret")]
+    secret_names = ["admin.token", "array.secret", "encryption.key"]
+    secrets = [(cluster.directory / name).read_bytes().strip() for name in secret_names]
     for content in [*files.values(), *command_lines]:
         assert not any(secret in content for secret in [*secrets, b"account-balance"])
 

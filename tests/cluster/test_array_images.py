@@ -4,10 +4,12 @@ import json
 import os
 import shutil
 
+import nbd
 import pytest
 
 from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, wait_until
 from make_array_image import HOLD_NAME, IMAGE_DIRECTORY
+from make_damaged_image import LOST_OFFSET
 from recovery import get_restore_error, run_restore_command
 from slot_file import list_local_strips
 
@@ -52,6 +54,51 @@ def test_image_opens(image_cluster):
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
 
 
+def test_image_can_be_snapshotted_cloned_and_rolled_back(image_cluster):
+    cluster = image_cluster.start()
+    for snapshot in cluster.run_json("snapshot", "create", "upgraded", "--all"):
+        name = snapshot["volume"]
+        content = (cluster.scratch_directory / "expected" / f"{name}.acknowledged").read_bytes()
+        cluster.write_volume(name, os.urandom(len(content)))
+        cluster.run_cli("volume", "clone", snapshot["name"], f"{name}-clone")
+        cluster.run_cli("volume", "rollback", snapshot["name"])
+        for export_name in [snapshot["name"], f"{name}-clone", name]:
+            assert cluster.read_volume(export_name, len(content)) == content, export_name
+
+
+def encrypt_array(cluster):
+    cluster.stop()
+    cluster.start({"encryption.key_file": "encryption.key"})
+    cluster.wait_for_status(lambda status: status["encryption"]["state"] == "on", "no plaintext remains")
+
+
+def test_image_can_be_encrypted_with_a_snapshot(image_cluster):
+    image_cluster.start().run_cli("snapshot", "create", "plaintext", "--all")
+    encrypt_array(image_cluster)
+    verify_array(image_cluster, image_cluster, "acknowledged")
+    content = (image_cluster.scratch_directory / "expected/ledger.acknowledged").read_bytes()
+    assert image_cluster.read_volume("ledger@plaintext", len(content)) == content
+
+
+def test_incomplete_block_and_lost_write_of_format_3_survive_a_snapshot_and_encryption(make_cluster):
+    cluster = make_cluster()
+    image_path = IMAGE_DIRECTORY / "damaged-0.5.0.tar.xz"
+    run_command("tar", "--extract", "--no-same-owner", "--file", image_path, cwd=cluster.scratch_directory)
+    content = (cluster.scratch_directory / "expected/ledger").read_bytes()
+
+    def verify_export(name):
+        assert cluster.read_volume(name, LOST_OFFSET) == content[:LOST_OFFSET]
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            cluster.read_volume(name, 4 * KIB, LOST_OFFSET)
+
+    cluster.start().run_cli("snapshot", "create", "damaged", "ledger")
+    verify_export("ledger")
+    cluster.write_volume("ledger", content[LOST_OFFSET:], LOST_OFFSET)
+    encrypt_array(cluster)
+    verify_export("ledger@damaged")
+    assert cluster.read_volume("ledger", len(content)) == content
+
+
 def test_image_ignores_drives_appended_during_the_upgrade(image_cluster):
     verify_array(image_cluster.start(drive_count=21), image_cluster, "acknowledged")
     assert len(image_cluster.get_status()["drives"]) == 14
@@ -69,6 +116,9 @@ def test_strip_files_that_are_the_last_copies_move_into_the_slot_file(image_clus
         path.unlink()
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
     wait_until(lambda: not any(image_cluster.directory.glob("*/data/*-strips-*")), "no strip file remains")
+    # The bucket keeps replaced segments until the next restore point, which the image's flush age delays by a day.
+    image_cluster.stop()
+    image_cluster.start({"store.flush_age": "200ms"})
 
     def has_every_strip():
         names = {path.name.replace("+", "-") for path in (image_cluster.directory / OBJECT_STORE).glob("*+strips+*")}

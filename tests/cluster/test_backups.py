@@ -21,7 +21,7 @@ def get_verification_error(cluster, hold_name):
 
 def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_cluster):
     source, array_id, contents = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
+    backup = start_blank_cluster(make_cluster, source, {})
     first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(source, backup)
     assert verify_bucket(backup, "--hold", first_name)["hold"] == first_name
@@ -41,7 +41,7 @@ def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_clust
 
 def test_an_outdated_copy_cannot_be_verified_by_the_plain_hold_name(make_cluster, tmp_path):
     source, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
+    backup = start_blank_cluster(make_cluster, source, {})
     first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(source, backup)
     source.run_cli("array", "release", "nightly")
@@ -125,7 +125,7 @@ def test_a_restore_uses_a_later_hold_that_a_restart_separates_from_the_root_copi
 
 def test_a_restore_prefers_the_hold_of_a_backup_without_root_copies_to_an_older_bucket(make_cluster):
     backup, array_id, _ = start_filled_cluster(make_cluster)
-    cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(backup)})
+    cluster = start_blank_cluster(make_cluster, backup, {"restore_source": get_endpoint_setting(backup)})
     wait_until_restorable(backup)
     copy_bucket(backup, cluster)
     contents = write_volumes(backup)
@@ -155,7 +155,7 @@ def test_an_unrelated_array_does_not_hide_a_restore_that_never_started(make_clus
 
 def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_cluster):
     cluster, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
+    backup = start_blank_cluster(make_cluster, cluster, {})
     first_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(cluster, backup)
     cluster.run_cli("array", "release", "nightly")
@@ -191,7 +191,7 @@ def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cl
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
     deny_catalog_uploads(cluster, array_id)
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     del contents[VOLUMES[0]]
     wait_until_restorable(cluster)
     assert select_volumes(run_restore(replace_nodes(cluster), "--newest-shards"), "complete") == VOLUMES[1:]
@@ -218,6 +218,28 @@ def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster,
         pytest.fail(f"the range after size={sizes['resized']} is not zero")
     assert sizes == dict.fromkeys(contents, 1024 * MIB) | {"resized": write_offset + len(data)}
     assert cluster.read_volume("resized", len(data), write_offset) == data
+
+
+def test_a_restore_from_an_older_catalog_extends_cloned_rolled_back_and_deleted_volumes(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.create_volumes("source", "rolled-back", "deleted", size="1MiB")
+    for command in ["snapshot create base source rolled-back", "volume clone source@base clone",
+                    "volume rollback rolled-back@base", "volume delete deleted"]:
+        cluster.run_cli(*command.split())
+    cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
+    wait_until_restorable(cluster)
+    deny_catalog_uploads(cluster, array_id)
+    cluster.run_cli("volume", "undelete", "deleted")
+    expected_sizes = {"clone": 2 * MIB, "rolled-back": 3 * MIB, "deleted": 4 * MIB}
+    for name, size in expected_sizes.items():
+        cluster.run_cli("volume", "resize", name, "--size", "8MiB")
+        cluster.write_volume(name, os.urandom(512), size - 512)
+    wait_until_restorable(cluster)
+    run_restore(replace_nodes(cluster), "--newest-shards")
+    cluster.start().run_cli("volume", "undelete", "deleted")
+    volumes = cluster.list_volumes()
+    assert {name: volumes[name]["size_bytes"] for name in expected_sizes} == expected_sizes
+    assert volumes["source"]["size_bytes"] == MIB
 
 
 def test_a_resize_adds_zeros_after_the_lost_last_block_is_put_back(make_cluster):
@@ -319,7 +341,7 @@ def test_verify_fails_for_a_root_copy_that_cannot_be_repaired(make_cluster):
 
 def test_a_restore_from_a_copy_does_not_replace_a_running_array(make_cluster):
     source, _, _ = start_filled_cluster(make_cluster)
-    backup = start_blank_cluster(make_cluster, {})
+    backup = start_blank_cluster(make_cluster, source, {})
     source.run_cli("array", "hold", "nightly")
     copy_bucket(source, backup)
     assert "use --drill" in get_restore_error(backup, "--hold", "nightly", "--accept-data-loss")
@@ -331,7 +353,7 @@ def test_a_restore_from_a_copy_does_not_replace_a_running_array(make_cluster):
 def test_a_restore_needs_exactly_one_of_drill_and_replace_source(make_cluster):
     """A source that is stopped or unreachable cannot be distinguished from a lost one."""
     source, _, _ = start_filled_cluster(make_cluster)
-    drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
+    drill = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(source)})
     source.kill_nodes(*CONTROLLERS)
     for options in [[], ["--drill", "--replace-source"]]:
         result = run_vdarray("array", "restore", "--config", drill.config_path, *options, check=False)
@@ -344,7 +366,7 @@ def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
     sibling.run_cli("array", "hold", "nightly")
     sibling_id = run_restore(replace_nodes(sibling), "--hold", "nightly")["array_id"]
     sibling.start().wait_until_healthy()
-    cluster = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(sibling)})
+    cluster = start_blank_cluster(make_cluster, sibling, {"object_store": get_endpoint_setting(sibling)})
     assert not run_restore(cluster, "--hold", "nightly", "--array-id", source_id)["is_drill"]
     cluster.start().wait_for_status(lambda status: f"Array {sibling_id}" in str(status["problems"]),
                                     "the running sibling is reported", 30)
@@ -358,7 +380,7 @@ def test_nodes_start_without_the_credentials_file_of_an_unneeded_source(make_clu
     credentials_path = tmp_path / "source-credentials"
     credentials_path.write_text("[default]\naws_access_key_id = reader\naws_secret_access_key = test-secret\n")
     settings = get_endpoint_setting(source) | {"credentials_file": credentials_path}
-    cluster = start_blank_cluster(make_cluster, {"restore_source": settings})
+    cluster = start_blank_cluster(make_cluster, source, {"restore_source": settings})
     run_restore(cluster, "--hold", "nightly")
     assert not cluster.start().wait_until_healthy()["restore"]["is_source_needed"]
     cluster.stop()

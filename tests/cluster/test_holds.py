@@ -145,7 +145,7 @@ def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill_from_anothe
     source.run_cli("array", "hold", "drill")
     source.stop()
     source.start_node(OBJECT_STORE)
-    cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
+    cluster = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(source)})
     array_id = run_restore(cluster, "--hold", "drill", "--drill")["array_id"]
     cluster.start().wait_until_healthy()
     create_hold_and_remove_its_strips(cluster, array_id)
@@ -205,7 +205,7 @@ def test_a_volume_can_be_deleted_while_a_hold_reads_its_objects(make_cluster):
     strip_names = {name for name in list_strip_names(cluster, array_id) if int(name.split("-")[3], 16) == shard}
     cluster.set_bucket_denials([{"operations": ["GET"], "prefix": f"{array_id}/strips/0", "effect": "hang"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     assert VOLUMES[0] not in cluster.list_volumes()
     cluster.set_bucket_denials([])
     wait_until_holds_are_active(cluster)
@@ -220,7 +220,7 @@ def test_a_pending_hold_keeps_only_the_volumes_that_were_deleted_after_its_creat
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "first", "--timeout", "10ms")
     for volume in VOLUMES[:2]:
-        cluster.run_cli("volume", "delete", volume, "--force")
+        cluster.run_cli("volume", "delete", volume, "--force", "--purge")
     cluster.run_cli("volume", "create", VOLUMES[0], "--size", "64MiB")
     new_data = os.urandom(DATA_SIZE)
     cluster.write_volume(VOLUMES[0], new_data)
@@ -244,15 +244,14 @@ def test_a_restore_without_hold_keeps_the_deletions_in_a_held_catalog(make_clust
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     cluster.run_cli("volume", "create", VOLUMES[0], "--size", "64MiB")
     contents[VOLUMES[0]] = os.urandom(DATA_SIZE)
     cluster.write_volume(VOLUMES[0], contents[VOLUMES[0]])
-    cluster.set_bucket_denials([])
-    wait_until_holds_are_active(cluster)
-    wait_until_restorable(cluster)
+    cluster.stop()  # The hold is taken again, so its catalog has the deletion.
+    wait_until_holds_are_active(cluster.start())
     cluster.stop()
-    for path in list_objects(cluster, f"{array_id}/roots/ffff/"):
+    for path in list_objects(cluster, f"{array_id}/roots/") + list_objects(cluster, f"{array_id}/points/"):
         path.unlink()
     run_restore(replace_nodes(cluster))
     verify_volumes(cluster.start(), contents)
@@ -266,7 +265,7 @@ def test_a_group_keeps_its_shard_while_a_pending_hold_has_its_deleted_volumes(cl
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{cluster.get_status()['array_id']}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
     for volume in ["ungrouped", "first"]:
-        cluster.run_cli("volume", "delete", volume, "--force")
+        cluster.run_cli("volume", "delete", volume, "--force", "--purge")
     cluster.create_volumes("second", group="database")
     assert cluster.list_volumes()["second"]["shard"] == shard
 
@@ -277,7 +276,7 @@ def test_a_pending_hold_is_taken_again_after_a_restart(make_cluster):
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
     qualified_name = cluster.run_json("array", "holds")[0]["qualified_name"]
     contents = write_volumes(cluster)
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     cluster.stop()
     cluster.start()
     wait_until_holds_are_active(cluster)
@@ -342,7 +341,7 @@ def test_a_partial_hold_restores_the_volumes_without_a_lost_segment(make_cluster
     assert [hold["state"] for hold in cluster.run_json("array", "holds")] == ["partial"]
     held_strips = {name for name in list_strip_names(cluster, array_id) if int(name.split("-")[3], 16) != shard}
     discard_volumes(cluster)
-    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     wait_until_collected(cluster, held_strips)
     assert select_volumes(verify_hold(cluster, "nightly"), "missing") == VOLUMES[:1]
     run_restore(replace_nodes(cluster), "--hold", "nightly", "--accept-data-loss")
@@ -380,7 +379,7 @@ def test_a_drill_needs_only_read_access_to_a_loaded_source(make_cluster):
     discard_volumes(source)
     source.set_bucket_denials([{"access_key_id": "drill", "operations": ["PUT", "DELETE"], "prefix": f"{source_id}/"}])
     environment = make_credentials_environment("drill")
-    drill = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(source)}, env=environment)
+    drill = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(source)}, env=environment)
     with run_checked_load(source):
         wait_until_collected(source, held_strips)
         assert "hold drill" in get_restore_error(drill, "--hold", "absent")
@@ -401,7 +400,7 @@ def test_a_copy_made_under_a_hold_is_restored(make_cluster):
     source.write_volume(VOLUMES[0], contents[VOLUMES[0]])
     source.run_cli("array", "hold", "copy")
     discard_volumes(source)
-    cluster = start_blank_cluster(make_cluster, {})
+    cluster = start_blank_cluster(make_cluster, source, {})
     with run_checked_load(source) as load:
         load.wait_for_seconds(3)
         copy_bucket(source, cluster)

@@ -2,6 +2,7 @@
 """Records a workload on a new local array under random faults, and checks the record."""
 
 import argparse
+import concurrent.futures
 import contextlib
 import itertools
 import random
@@ -12,10 +13,16 @@ import sys
 import time
 from pathlib import Path
 
-from check_record import check_record
+from check_record import MAX_EXAMPLE_COUNT, check_record
 from fault_scenarios import SCENARIOS
 from faulty_array import FaultyArray
+from hold_restore import record_restored_snapshots, renew_hold
+from plaintext_check import find_plaintext_files
 from records import FAULTS_FILE, VOLUMES_FILE, get_time, write_record
+from rotations import rotate_key, rotate_secret
+
+# One for each scenario in turn.
+MAINTENANCE_ACTIONS = [rotate_key, renew_hold, rotate_secret, None]
 
 
 @contextlib.contextmanager
@@ -36,15 +43,31 @@ def record_workload(arguments, array, record_directory):
         raise RuntimeError(f"the workload exited with {workload.returncode}")
 
 
+def run_scenario(array, random_source, scenario, run_maintenance):
+    """run_maintenance, unless it is None, starts either just before the first fault or during the faults."""
+    def run_action():
+        if run_maintenance:
+            time.sleep(max(action_delay, 0))
+            run_maintenance(array)
+            print(f"{get_time():.3f} completed {run_maintenance.__name__}", flush=True)
+
+    action_delay = random.choice([random.uniform(-0.1, 0), random.uniform(0, 1)])
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        completion = executor.submit(run_action)
+        time.sleep(max(-action_delay, 0))
+        scenario(array, random_source)
+        array.recover_nodes()
+        completion.result()
+    array.wait_until_healthy()
+
+
 def run_scenarios(array, random_source, duration):
     end_time = get_time() + duration
     scenarios = itertools.chain(SCENARIOS, iter(lambda: random_source.choice(SCENARIOS), None))
     for index, scenario in enumerate(itertools.takewhile(lambda _: get_time() < end_time, scenarios)):
         array.scenario = scenario.__name__
         print(f"{get_time():.3f} scenario {index + 1}: {array.scenario}", flush=True)
-        scenario(array, random_source)
-        array.recover_nodes()
-        array.wait_until_healthy()
+        run_scenario(array, random_source, scenario, MAINTENANCE_ACTIONS[index % len(MAINTENANCE_ACTIONS)])
         time.sleep(random_source.uniform(0.5, 2))
 
 
@@ -76,6 +99,10 @@ def main():
         array.save_log_snapshots()
         with record_workload(arguments, array, record_directory):
             run_scenarios(array, random_source, arguments.duration)
+        array.stop()
+        plaintext_files = find_plaintext_files(array.directory)  # A restore wipes the drives.
+        if array.hold_interval:
+            record_restored_snapshots(array, record_directory)
     finally:
         array.stop()
         with open(record_directory / FAULTS_FILE, "w") as file:
@@ -84,7 +111,8 @@ def main():
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The check ends its worker processes with SIGTERM.
     for destination in ("worker", "controller"):
         print(f"shard moves to another {destination}: {array.count_shard_moves(destination)}")
-    if check_record(record_directory) > 0:
+    print(f"files with plaintext: {len(plaintext_files)}", *plaintext_files[:MAX_EXAMPLE_COUNT], sep="\n  ")
+    if check_record(record_directory) > 0 or plaintext_files:
         return f"the record and the nodes' logs are in {arguments.output_directory}"
     shutil.rmtree(arguments.output_directory)
 

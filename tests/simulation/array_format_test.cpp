@@ -1,4 +1,5 @@
 // `array create` and `array restore` with interruptions and a faulty bucket.
+#include "catalog/volume_deletion.h"
 #include "format/root_copy.h"
 #include "log/root_copies.h"
 #include "simulation/array_format_fixture.h"
@@ -188,7 +189,8 @@ TEST_F(ArrayFormatTest, VolumeIsDeletedFromAFullCatalogDuringAPendingHold) {
     ASSERT_EQ(try_add_session(key_size + 1), StatusCode::kResourceExhausted);
     ASSERT_EQ(try_add_session(key_size), StatusCode::kOk);
     const auto delete_last_volume = [&](Catalog& catalog) {
-        return delete_volume(catalog, get_volume(catalog, names.back()).value()->id);
+        purge_volume(catalog, get_volume(catalog, names.back()).value()->id);
+        return Status();
     };
     EXPECT_EQ(try_update(delete_last_volume), StatusCode::kOk);
 }

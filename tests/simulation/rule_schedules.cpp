@@ -4,11 +4,13 @@
 #include "format/object_keys.h"
 #include "simulation/bucket_access_schedules.h"
 #include "simulation/bucket_schedules.h"
+#include "simulation/encryption_schedules.h"
 #include "simulation/eviction_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_point_schedules.h"
 #include "simulation/restore_schedules.h"
 #include "simulation/slow_controller_schedules.h"
+#include "simulation/snapshot_schedules.h"
 #include "simulation/storage_checks.h"
 #include "simulation/takeover_schedules.h"
 #include "simulation/topology_schedules.h"
@@ -346,6 +348,8 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(FlushBeforeReplacingMember), linearizability, {replace_two_holders_then_miss_the_others}),
         make_directed(RULE(StallBeyondFailureBudget), "stall beyond the budget", {write_with_three_drives_down}),
         make_directed(RULE(CommitOnFenceQuorum), "stall beyond the budget", {write_with_three_hung_log_devices}),
+        make_directed(RULE(CountOnlyLaterBatches), "stall beyond the budget",
+                      {hang_three_log_devices_with_replies_in_flight}),
         make_directed(RULE(TakeoverNeverCreatesShard), linearizability,
                       {.steps = lose_every_log_of_the_second_drive_group, .shard_count = 4, .drive_group_count = 2}),
         make_random(RULE(FenceQuorum), linearizability),
@@ -385,9 +389,9 @@ std::vector<RuleSchedule> list_rule_schedules() {
             {.steps = [](Script& script) { restart_every_drive_on_old_disks(script, {.reads_at_once = true}); },
              .flush_age = 100ms}),
         make_directed(RULE(ReportForeignRootCopy), "restore",
-                      {.steps = run_and_discard_a_clone_of_the_drives, .flush_age = 100ms}),
+                      {.steps = run_and_discard_a_fork_of_the_drives, .flush_age = 100ms}),
         make_directed(RULE(AdvanceIdleCatalog), "live copies",
-                      {.steps = start_a_clone_of_an_idle_array, .flush_age = 100ms}),
+                      {.steps = start_a_fork_of_an_idle_array, .flush_age = 100ms}),
         make_directed(RULE(VerifyRootCopyAfterLoss), "truthful status",
                       {.steps =
                            [](Script& script) {
@@ -398,7 +402,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
             RULE(RepeatMisroutedUploads), "truthful status",
             {.steps = [](Script& script) { reroute_running_nodes(script, {"drive-00"}, /*is_copy=*/true, 20s); },
              .flush_age = 100ms}),
-        make_directed(RULE(VerifyWithFreshToken), "wrong bucket",
+        make_directed(RULE(VerifyWithFreshBeacon), "wrong bucket",
                       {.steps = restart_a_drive_at_a_recent_copy, .flush_age = 100ms}),
         make_directed(RULE(AdoptEmptyBucketOnlyAtKnownLocation), "wrong bucket",
                       {.steps = restart_every_node_at_another_endpoint, .flush_age = 100ms}),
@@ -453,6 +457,8 @@ std::vector<RuleSchedule> list_rule_schedules() {
                       {.steps = accept_the_loss_of_the_newest_segment, .flush_age = 100ms}),
         make_directed(RULE(SourceNeededUntilCopied), "restore",
                       {.steps = delete_the_source_once_it_is_not_needed, .flush_age = 100ms}),
+        {RULE(CopyDataKeyBeforeUse), "restore", make_uncopied_key_options(/*uses_newest_shards=*/true),
+         kDirectedSeedCount},
         make_directed(RULE(CompareSettings), "refusal", {replace_a_drive_with_another_bucket}),
         make_directed(RULE(RefuseOtherArray), "refusal", {replace_a_drive_with_one_of_another_array}),
         make_directed(RULE(RefuseDuplicateNode), "refusal", {run_duplicates}),
@@ -473,6 +479,9 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(WaitForSilentDrives), "I/O error",
                       {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),
         make_random(RULE(RelocationBelowNewerWrites), linearizability),
+        make_directed(RULE(PauseWritesAtBarrier), "consistent snapshots", make_delayed_barrier_schedule(3ms)),
+        make_directed(RULE(AbandonExpiredBarrier), "consistent snapshots", make_delayed_barrier_schedule(15ms)),
+        {RULE(FindNewerVersionInBase), "immutable snapshots", make_random_snapshot_options(), kRandomSeedCount},
     };
 }
 

@@ -67,8 +67,9 @@ FakeArray::~FakeArray() = default;
 
 void FakeArray::start_frontend(const FrontendFactory& factory, const Config& config, ControllerIndex controller) {
     FrontendOptions options{config, controller};
+    traffic_meters.resize(runtimes_.size());
     for (size_t index = 0; index < runtimes_.size(); ++index) {
-        options.workers.push_back({runtimes_[index], *services_[index]});
+        options.workers.push_back({runtimes_[index], *services_[index], traffic_meters[index]});
     }
     frontend_ = factory(options);
     post_to_workers([](Frontend& frontend, size_t index) {
@@ -144,7 +145,7 @@ IoResult FakeArray::execute_request(const IoRequest& request) {
 bool FakeArray::is_writer_admitted(const IoRequest& request) {
     if (!is_requiring_proofs || request.writer.host == 0) return true;
     uint64_t& association = associations_[{request.volume, request.writer.host}];
-    if (request.writer.proof_token == kProofToken) association = request.writer.association;
+    if (request.writer.proof_id == kProofToken) association = request.writer.association;
     return association == request.writer.association;
 }
 

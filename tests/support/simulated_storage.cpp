@@ -181,6 +181,9 @@ public:
     std::vector<StripKey> list_recent_strips() const override {
         return {directory_.recent_strips_.begin(), directory_.recent_strips_.end()};
     }
+    Future<Status> erase_free_space() override {
+        return run_operation<Status>([](SimulatedDirectory& /*directory*/) { return Status(); });
+    }
     Future<Result<std::vector<StripEntry>>> list_strips() override {
         return run_operation<Result<std::vector<StripEntry>>>([](SimulatedDirectory& directory) {
             std::vector<StripEntry> entries;
@@ -238,7 +241,7 @@ public:
             return Status();
         };
         const uint64_t bandwidth = parse_object_key(key) ? bucket_.strip_upload_bandwidth : 0;
-        const Duration delay = key.find("/tokens/") != std::string::npos ? bucket_.token_upload_delay : 0s;
+        const Duration delay = key.find("/tokens/") != std::string::npos ? bucket_.beacon_upload_delay : 0s;
         return run_request<Status>("PUT", key, store_object,
                                    delay + bucket_.transfers_.reserve_bandwidth(data.size(), bandwidth));
     }

@@ -7,7 +7,7 @@ namespace vdarray {
 
 // A problem with this action does not hold up the rolling restart that adds the capacity.
 constexpr const char* kCapacityAction =
-    "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.";
+    "Discard data, delete volumes or snapshots, or enlarge the local disks and raise drive.data_capacity.";
 
 constexpr const char* kAdmissionAction = "Wait. Admission needs a flush, so check the object store if this lasts.";
 
@@ -22,6 +22,10 @@ struct HealthAssessment {
     std::vector<const ShardStatus*> list_drive_group_shards(size_t drive_group) const;
     // The slots of the drive group that only the peer of `controller` reaches.
     uint8_t get_cut_slots(size_t controller, size_t drive_group) const;
+    // The nodes then neither verify nor probe the bucket, because that would change it.
+    bool are_catalog_logs_copies() const {
+        return !status.catalog_shard.problem.empty() && status.catalog_shard.outage.needs_copied_logs;
+    }
 };
 
 // The end of a description that names volumes, or nothing if `names` is empty.
@@ -40,6 +44,8 @@ void check_local_disks(HealthAssessment& assessment);
 
 void check_restore(HealthAssessment& assessment);
 
+void check_encryption(HealthAssessment& assessment);
+
 void check_capacity(HealthAssessment& assessment);
 
 void check_catalog_capacity(HealthAssessment& assessment);
@@ -47,6 +53,8 @@ void check_catalog_capacity(HealthAssessment& assessment);
 void check_node_placement(HealthAssessment& assessment);
 
 void check_hosts(HealthAssessment& assessment);
+// Reports only what no earlier check has.
+void check_degraded_volumes(HealthAssessment& assessment);
 
 void check_shards(HealthAssessment& assessment);
 

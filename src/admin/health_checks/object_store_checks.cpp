@@ -94,7 +94,11 @@ void check_restore_point(HealthAssessment& assessment) {
     report.is_restore_point_known = has_known_age(assessment.status.catalog_shard) &&
                                     !assessment.status.shards.empty() &&
                                     std::ranges::all_of(assessment.status.shards, has_known_age);
-    report.is_restore_point_stale = report.restore_point_age > assessment.config.store.flush_age + kRestorePointMargin;
+    // A restore point for a catalog change waits for the flush of earlier writes.
+    const bool needs_flush = std::ranges::any_of(assessment.status.shards,
+                                                 [](const ShardStatus& shard) { return shard.restore_point_age > 0s; });
+    report.is_restore_point_stale =
+        report.restore_point_age > (needs_flush ? assessment.config.store.flush_age : 0s) + kRestorePointMargin;
     if (!report.is_restore_point_stale) return;
     assessment.add_problem(
         Health::kDegraded,
@@ -107,7 +111,7 @@ void check_restore_point(HealthAssessment& assessment) {
 
 void check_object_store(HealthAssessment& assessment) {
     const std::vector<NodeAccess> nodes = list_responding_nodes(assessment.config, assessment.status);
-    check_access(assessment, nodes);
+    if (!assessment.are_catalog_logs_copies()) check_access(assessment, nodes);
     check_bucket_settings(assessment, nodes);
     check_restore_point(assessment);
 }

@@ -2,34 +2,27 @@
 
 #include <ranges>
 
+#include "catalog/catalog_size.h"
 #include "common/mutation.h"
+#include "encryption/data_keys.h"
 
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
-// Other drive groups can have the volumes of a lost catalog. The gap is random, as a loss can be repeated.
+// The follower can hang while it stores its events. Admin requests must not time out meanwhile, whatever the value of
+// `array.failure_timeout`.
+constexpr Duration kMaxLockDuration = 5s;
+// Other drive groups can have the volumes and snapshots of a lost catalog. The gap is random, as a loss can be
+// repeated.
 constexpr uint32_t kMinIdGap = 1U << 17;
 
-size_t count_entries(const Catalog& catalog) {
-    size_t entry_count = catalog.holds.size() + catalog.topology.drives.size();
-    for (const auto& [id, volume] : catalog.volumes) {
-        if (!volume.is_deleting) entry_count += 1 + volume.client_generations.size();
-    }
-    for (const auto& [name, host] : catalog.hosts)
-        entry_count += 1 + host.granted_volumes.size() + host.nbd_writers.size();
-    for (const auto& [key, sessions] : catalog.nbd_sessions) entry_count += sessions.size();
-    return entry_count;
-}
-
-// New entries leave the bytes that revoking and deleting everything adds to variable-length fields.
-size_t compute_size_limit(const Catalog& current, size_t current_size, const Catalog& next) {
-    if (count_entries(next) > count_entries(current))
-        return kMaxCatalogSize - 8 * next.volumes.size() - 2 * next.hosts.size() - kKiB;
-    // A conversion from an older format can leave the catalog above the limit.
-    return std::max(kMaxCatalogSize, current_size);
+void skip_lost_ids(Catalog& catalog, Random& random) {
+    const uint32_t id_gap = kMinIdGap + random.generate_below(kMinIdGap);
+    catalog.next_volume_id += id_gap;
+    catalog.branches.skip_ids(id_gap);
+    skip_data_key_numbers(catalog.encryption);
 }
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
@@ -55,10 +48,7 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       leader_tasks_(runtime.executor) {}
 
 void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
-    if (shard.root.checkpoint.may_be_outdated) {
-        const uint32_t id_gap = kMinIdGap + runtime_.random.generate_below(kMinIdGap);
-        catalog.next_volume_id += id_gap;
-    }
+    if (shard.root.checkpoint.may_be_outdated) skip_lost_ids(catalog, runtime_.random);
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
@@ -91,7 +81,9 @@ void CatalogService::start_timeline() {
 void CatalogService::publish_catalog(Catalog catalog) {
     changed_.notify_all();
     if (snapshot_ && catalog.version <= snapshot_->version) return;
-    snapshot_ = std::make_shared<const Catalog>(std::move(catalog));
+    catalog.version_tree = make_version_tree(catalog);
+    std::erase_if(replaced_snapshots_, [](const CatalogSnapshot& replaced) { return replaced.use_count() <= 1; });
+    replaced_snapshots_.push_back(std::exchange(snapshot_, std::make_shared<const Catalog>(std::move(catalog))));
     on_catalog_(*snapshot_);
     workers_.post_to_all([snapshot = snapshot_](Worker& worker) { worker.set_catalog(snapshot); });
 }
@@ -148,7 +140,7 @@ Task<Result<uint64_t>> CatalogService::read_as_leader(Epoch view, bool should_lo
     }
     if (view != view_) co_return make_role_error();
     if (!should_lock) co_return 0;
-    lock_timer_.start(2 * config_.array.failure_timeout, [this] { changed_.notify_all(); });
+    lock_timer_.start(std::min(2 * config_.array.failure_timeout, kMaxLockDuration), [this] { changed_.notify_all(); });
     co_return ++lock_id_;
 }
 
@@ -273,21 +265,14 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
         co_return make_read_only_catalog_error(stall);
     }
     Bytes state = encode_catalog(*request.catalog);
-    const size_t size_limit =
-        compute_size_limit(*snapshot_, log_->get_root().checkpoint.state.size(), *request.catalog);
-    if (state.size() > size_limit) {
-        co_return make_error(StatusCode::kResourceExhausted,
-                             "the catalog would take {} bytes, and the limit is {}; revoke grants, delete volumes, or "
-                             "run `vdarray host clear-sessions`",
-                             state.size(), size_limit);
-    }
+    CO_RETURN_IF_ERROR(check_catalog_size(*request.catalog, state.size(), *snapshot_));
     commits_.spawn(commit_catalog(*std::move(request.catalog), std::move(state)));
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
     if (request.view != view_) co_return make_role_error();
     co_return EmptyReply{};
 }
 
-// Outdates every copy of the log devices even if the array is idle, so that log/stale_log_check.h refuses a clone.
+// Outdates every copy of the log devices even if the array is idle, so that log/stale_log_check.h refuses a fork.
 Task<> CatalogService::advance_version_periodically() {
     while (true) {
         co_await sleep_for(kVersionAdvanceInterval);

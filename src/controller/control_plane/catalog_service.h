@@ -42,6 +42,8 @@ public:
     // Null unless this controller leads.
     const ShardLog* get_log() const { return log_.get(); }
     ShardLog* get_log() { return log_.get(); }
+    // Returns once the bucket has the current catalog or a later one. The caller must end with the leadership.
+    Task<> wait_until_copied() { return log_->get_backup().wait_until_copied(); }
 
 private:
     struct PendingUpdate {
@@ -90,6 +92,8 @@ private:
     CatalogSnapshot snapshot_;
     uint64_t lock_id_ = 0;                 // Of the last holder of the update lock.
     Timer lock_timer_{runtime_.executor};  // Pending while that holder may still start a commit.
+    // Kept until the workers have released them, because freeing a large catalog would delay a worker for milliseconds.
+    std::vector<CatalogSnapshot> replaced_snapshots_;
     std::deque<Promise<Result<CatalogSnapshot>>> pending_reads_;
     std::deque<PendingUpdate> pending_updates_;
     Condition changed_;

@@ -4,15 +4,18 @@
 
 #include "common/failure_timer.h"
 #include "common/mutation.h"
+#include "controller/control_plane/deletion_service.h"
 #include "controller/control_plane/election.h"
+#include "controller/control_plane/encryption_service.h"
 #include "controller/control_plane/hold_service.h"
+#include "controller/control_plane/snapshot_service.h"
 #include "controller/control_plane/source_monitor.h"
 #include "controller/control_plane/topology_discovery.h"
 
 namespace vdarray {
 
 Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
-                         BucketGuard& bucket_guard, ObjectStore& unprotected_store,
+                         BucketGuard& bucket_guard, ObjectStore& unprotected_store, KeyManager& keys,
                          std::function<void(Status)> on_fatal_error)
     : bucket_guard_(bucket_guard),
       runtime_(runtime),
@@ -20,6 +23,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       index_(context.controller.index),
       on_fatal_error_(std::move(on_fatal_error)),
       bucket_access_(bucket_access),
+      keys_(keys),
       fitness_(config_.array),
       workers_(context),
       placement_(runtime.executor, context, workers_),
@@ -33,11 +37,12 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_, catalog_.get_snapshot()),
       speed_({runtime.executor, context, workers_, drives_, collector_}),
-      clone_detector_(runtime.replace_object_store(unprotected_store), drives_),
+      fork_detector_(runtime.replace_object_store(unprotected_store), drives_),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
-                       catalog_, clone_detector_),
+                       catalog_, fork_detector_),
       restarts_({runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_,
-                 catalog_, clone_detector_}),
+                 catalog_, fork_detector_}),
+      traffic_({runtime, context, peer_, collector_, catalog_.get_snapshot(), view_}),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {
@@ -76,7 +81,7 @@ Task<> Coordinator::run_roles() {
             co_await run_election_round(election_start_time);
             if (!leadership_) continue;
         }
-        co_await hold_role();
+        co_await keep_role();
         election_start_time = runtime_.executor.get_time();
     }
 }
@@ -149,6 +154,10 @@ Status Coordinator::check_array_id() const {
 }
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
+    if (!catalog_.get_snapshot()) {
+        const Status status = co_await keys_.check_stored_catalog(drives_.get_catalog_drive_group(), survey.array_id);
+        if (!status.ok()) co_return on_fatal_error_(status);
+    }
     change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
     Result<RecoveredShard> shard =
@@ -172,8 +181,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
     pending_change_ = RoleChange::kNone;
-    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_,
-                                            placement_, log_mover_, [this] { return get_status(); }});
+    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, placement_,
+                                            log_mover_, [this] { return get_status(); }});
     change_state([this](PeerState& state) {
         state.role = ControllerRole::kLeader;
         state.view = view_;
@@ -187,6 +196,10 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
                                                            [this] { return drives_.get_statuses(); }});
     role_tasks_.spawn(run_hold_service(relayed_runtime, catalog_, *markers_));
     role_tasks_.spawn(release_source_when_copied(catalog_, *restore_points_, [this] { return get_status(); }));
+    role_tasks_.spawn(run_snapshot_barriers(catalog_, workers_, collector_));
+    role_tasks_.spawn(run_snapshot_schedules(catalog_, collector_));
+    role_tasks_.spawn(run_deletion_service(catalog_, workers_, collector_, drives_));
+    role_tasks_.spawn(run_encryption_service(keys_, catalog_, [this] { return get_status(); }));
 }
 
 Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
@@ -205,6 +218,8 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
 }
 
 void Coordinator::apply_catalog(const Catalog& catalog) {
+    if (const Status status = keys_.load_data_keys(catalog); !status.ok()) on_fatal_error_(status);
+    drives_.set_erasure_required(catalog.encryption.plaintext_stage == PlaintextStage::kInFreeSpace);
     registry_.apply_catalog(catalog);
     change_state([&](PeerState& state) {
         state.array_id = catalog.array_id;
@@ -262,7 +277,7 @@ Task<> Coordinator::follow_leader(Epoch view) {
 }
 
 // The shards and clients of this controller continue after its role, until the election decides.
-Task<> Coordinator::hold_role() {
+Task<> Coordinator::keep_role() {
     while (pending_change_ == RoleChange::kNone) co_await changed_.wait();
     if (session_state_ == SessionState::kFollowerAdmitted)
         rejoin_backoff_.record_session_end(runtime_.executor.get_time());
@@ -442,7 +457,9 @@ void Coordinator::assess_fitness(bool may_serve) {
          .was_recently_late = speed_.was_recently_late(),
          .may_be_catching_up = speed_.may_be_catching_up()});
     drives_.set_partial_fitness(fitness_.get_partial_fitness());
-    drives_.set_lateness(speed_.get_lateness());
+    Lateness lateness = speed_.get_lateness();
+    lateness.observed_peer_percentage = peer.lateness.late_percentage;
+    drives_.set_lateness(lateness);
     if (is_eligible(get_peer_fitness())) speed_.record_peer_lateness(peer.lateness);
     speed_.set_load_test_enabled(fitness_.get_fitness() == Fitness::kSlow &&
                                  is_rule_enabled(Rule::kTestSpeedBeforeFailback));

@@ -20,8 +20,10 @@ bool is_done(const MarkerReport& report) { return report.outcome == MarkerOutcom
 Task<MarkerRequest::Reply> serve_marker_request(const WorkerPool& workers, MarkerRequest request) {
     const auto serve_on_worker = [request](Worker& worker) {
         std::vector<MarkerReport> reports;
-        worker.get_shards().visit_owners(
-            [&](ShardId /*shard*/, ShardOwner& owner) { reports.push_back(owner.serve_marker_request(request)); });
+        worker.get_shards().visit_owners([&](ShardId shard, ShardOwner& owner) {
+            worker.get_routers().get_router(shard).record_marker_request();
+            reports.push_back(owner.serve_marker_request(request));
+        });
         return reports;
     };
     MarkerRequest::Reply reply;
@@ -93,6 +95,8 @@ Task<bool> MarkerService::complete_manifest(CollectedRestorePoint& point) const 
     if (!reports) co_return false;
     for (MarkerReport& report : *reports) {
         Root& root = manifest.shard_roots.emplace_back(std::move(report.root).value_or(Root()));
+        // The key was rotated between the marker and its flush.
+        if (root.checkpoint.highest_data_key > point.catalog->encryption.data_key_count) co_return false;
         root.checkpoint.restore_point_ms = manifest.time_ms;
         point.is_partial |= report.is_partial;
     }

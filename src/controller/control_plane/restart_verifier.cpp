@@ -14,10 +14,12 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kForcedBucketTimeout = 3s;
 // Longer than the interval at which a controller stores its progress on the drives.
 constexpr Duration kPeerEvidenceDelay = 1500ms;
-constexpr Duration kCloneListingInterval = 5s;
-// CloneDetector needs less, unless its requests fail.
-constexpr Duration kTokenWatchTimeout = 7s;
+constexpr Duration kForkListingInterval = 5s;
+// ForkDetector needs less, unless its requests fail.
+constexpr Duration kBeaconWatchTimeout = 7s;
 constexpr size_t kMaxLostLogCount = kDriveGroupSize - kFenceQuorum;
+// Within this time after a catalog root, a running array has copied a later one to the bucket.
+constexpr std::chrono::milliseconds kForkDetectionPeriod = 35s;
 
 std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_group) {
     std::vector<ShardId> shards;
@@ -154,7 +156,7 @@ Task<> RestartVerifier::list_copies(Check& check) {
     const std::string prefix = get_roots_prefix(check.query.array_id, kNoHold);
     Backoff backoff(options_.runtime.random, 20ms, kMaxRetryDelay);
     while (!check.is_listing_verified) {
-        const bool was_only_array = options_.clone_detector.is_only_array();
+        const bool was_only_array = options_.fork_detector.is_only_array();
         const bool was_verified = options_.bucket_guard.check_access().ok();
         const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies_with_hedging(options_.runtime, prefix);
         check.listing_error = keys.status();
@@ -169,7 +171,7 @@ Task<> RestartVerifier::list_copies(Check& check) {
         input_changed_.notify_all();
         // The next root copy of another array refuses this one.
         for (Duration elapsed{}; !options_.bucket_guard.check_access().ok(); elapsed += kGuardPollInterval) {
-            if (!was_only_array && (options_.clone_detector.is_only_array() || elapsed >= kCloneListingInterval)) break;
+            if (!was_only_array && (options_.fork_detector.is_only_array() || elapsed >= kForkListingInterval)) break;
             co_await sleep_for(kGuardPollInterval);
         }
     }
@@ -177,14 +179,41 @@ Task<> RestartVerifier::list_copies(Check& check) {
 
 Task<> RestartVerifier::run_comparisons(Check& check) {
     Backoff backoff(options_.runtime.random, options_.config.array.heartbeat_interval, kMaxRetryDelay);
+    bool has_waited_for_original = false;
     while (refusal_.empty()) {
         Future<> input_change = input_changed_.wait();
         const Findings findings = co_await compare_group(check);
         check.verdict = make_verdict(check, findings);
+        if (check.verdict.status.ok() && !is_forced(check) && findings.fork_detection_delay > 0s &&
+            !std::exchange(has_waited_for_original, true)) {
+            check.verdict = {make_error(
+                StatusCode::kUnavailable,
+                "the drives have new addresses and may be a fork; waiting {} s for a sign of the original array",
+                findings.fork_detection_delay / 1s + 1)};
+            co_await sleep_for(findings.fork_detection_delay);
+            check.newest_copies.clear();
+            restart_listing(check);
+            continue;
+        }
         verdict_changed_.notify_all();
         if (check.verdict.status.ok() && !check.verdict.is_forced) break;
         co_await await_with_timeout(std::move(input_change), backoff.get_next_delay());
     }
+}
+
+// A new fork is still current, and its disks can have the original's ids. On the original's network, its drives need
+// other addresses.
+Duration RestartVerifier::compute_fork_detection_delay(const Topology& topology, const Root& catalog_root) const {
+    size_t moved_count = 0;
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
+        const NodeIdentity* process = options_.drives.find_process(drive);
+        moved_count += process != nullptr && process->address != format_node_address(topology.drives[drive]);
+    }
+    // The mutation needs a fork that is accepted.
+    if (moved_count < kWriteQuorum || !is_rule_enabled(Rule::kReportForeignRootCopy)) return 0s;
+    const uint64_t now_ms = options_.runtime.executor.get_unix_time_ms();
+    const std::chrono::milliseconds age(now_ms - std::min(now_ms, catalog_root.catalog_change_time_ms));
+    return kForkDetectionPeriod - std::min(age, kForkDetectionPeriod);
 }
 
 // No evidence shows that a copy is current, or that its original has stopped for good.
@@ -208,10 +237,10 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
     const bool is_acceptable = findings.missing_data.empty() || check.is_loss_accepted;
     const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
     const bool can_force = elapsed >= kForcedBucketTimeout && !findings.has_peer_refused;
-    const ArrayActivity other_activity = options_.clone_detector.get_other_activity();
+    const ArrayActivity other_activity = options_.fork_detector.get_other_activity();
     if (other_activity == ArrayActivity::kRunning && !check.verdict.is_forced) {
         return {absl::UnavailableError(
-            "another set of nodes with this array's id is writing to the bucket; stop the clone")};
+            "another set of nodes with this array's id is writing to the bucket; stop the fork")};
     }
     if (is_acceptable && !findings.have_other_groups_answered && !is_forced(check)) {
         return {make_error(StatusCode::kUnavailable,
@@ -229,7 +258,7 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
     }
     const bool skips_bucket = is_forced(check) || options_.runtime.executor.get_time() < bucket_skip_deadline_;
     if (can_force && is_acceptable && skips_bucket) return {.is_forced = true, .may_lack_changes = true};
-    if (!check.is_listing_exclusive && !check.newest_copies.empty() && elapsed < kTokenWatchTimeout)
+    if (!check.is_listing_exclusive && !check.newest_copies.empty() && elapsed < kBeaconWatchTimeout)
         return make_pending_verdict(drive_group);
     const Status error = check.listing_error.ok() ? options_.bucket_guard.check_access() : check.listing_error;
     std::string message = fmt::format(
@@ -275,6 +304,9 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     });
     co_await compare_with_evidence(check, shards, evidence, stored, findings);
     co_await compare_other_groups(check, copies, topology, findings);
+    const Root* catalog_root = shards.contains(kCatalogShard) ? find_highest_root(shards.at(kCatalogShard)) : nullptr;
+    if (catalog_root != nullptr && is_location_known)
+        findings.fork_detection_delay = compute_fork_detection_delay(topology, *catalog_root);
     co_return findings;
 }
 

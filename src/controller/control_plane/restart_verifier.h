@@ -5,7 +5,7 @@
 // the same one. No timeout gives a verdict; only the operator can waive evidence.
 #pragma once
 
-#include "controller/control_plane/clone_detector.h"
+#include "controller/control_plane/fork_detector.h"
 #include "controller/control_plane/log_progress_tracker.h"
 #include "segment/bucket_guard.h"
 
@@ -22,7 +22,7 @@ public:
         PeerLink& peer;
         const WorkerPool& workers;
         CatalogService& catalog;
-        const CloneDetector& clone_detector;
+        const ForkDetector& fork_detector;
     };
 
     explicit RestartVerifier(const Options& options);
@@ -71,6 +71,7 @@ private:
         std::string missing_data;  // Describes a committed root or record that the drives lack.
         bool has_bucket_answered = false;
         bool have_other_groups_answered = false;
+        Duration fork_detection_delay{};
         bool has_peer_refused = false;
         Status catalog_error;
     };
@@ -93,6 +94,7 @@ private:
     Task<> compare_other_groups(Check& check, std::map<ShardId, RootCopyKey> copies, const Topology& topology,
                                 Findings& findings);
     Task<Result<CatalogSnapshot>> read_catalog(const RestartQuery& query) const;
+    Duration compute_fork_detection_delay(const Topology& topology, const Root& catalog_root) const;
     void refuse_copies(const RestartQuery& query, RestartVerdict& verdict) const;
     RestartVerdict make_verdict(const Check& check, const Findings& findings) const;
     bool is_forced(const Check& check) const;

@@ -1,5 +1,6 @@
 #include "controller/data_path/shard_holds.h"
 
+#include "catalog/lost_map.h"
 #include "common/mutation.h"
 #include "io/object_listing.h"
 #include "io/retry.h"
@@ -24,13 +25,14 @@ constexpr int kMaxDamagedCheckCount = 6;
 bool is_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
 // Gives true if a forced takeover or an earlier format version has left unreadable sectors in the block map.
-Task<Result<bool>> scan_for_lost_sectors(ChunkReader reader, Bytes encoded_state) {
+Task<Result<bool>> scan_for_lost_sectors(ChunkReader reader, Bytes encoded_state,
+                                         std::shared_ptr<const VersionTree> tree) {
     const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state));
     CO_RETURN_IF_ERROR(runs.status());
     if (!may_have_lost_sectors(*runs)) co_return false;
-    const Result<std::set<VolumeId>> volumes = co_await find_volumes_in_segments(reader, *runs, {});
-    CO_RETURN_IF_ERROR(volumes.status());
-    co_return !volumes->empty();
+    const Result<AffectedDatasets> datasets = co_await find_datasets_in_segments(reader, *runs, *tree, {});
+    CO_RETURN_IF_ERROR(datasets.status());
+    co_return !datasets->is_empty();
 }
 
 StoredRootKey make_root_key(const ShardAddress& address, const HeldRoot& held_root,
@@ -73,12 +75,12 @@ ShardHolds::ShardHolds(const Options& options)
 
 // An owner starts with a catalog that is at least as new as that of its predecessor.
 void ShardHolds::apply_catalog(const Catalog& catalog) {
-    has_volume_with_lost_map_ =
-        std::any_of(catalog.volumes.begin(), catalog.volumes.lower_bound(address_.lineage.lost_map_volume_limit),
-                    [&](const auto& entry) {
-                        return entry.second.shard == address_.shard &&
-                               (!entry.second.is_deleting || catalog.is_kept_for_hold(entry.second));
-                    });
+    version_tree_ = catalog.version_tree;
+    has_volume_with_lost_map_ = std::ranges::any_of(catalog.volumes, [&](const auto& entry) {
+        const Volume& volume = entry.second;
+        return volume.shard == address_.shard && (!volume.is_deleting || catalog.is_kept_for_hold(volume)) &&
+               has_lost_map(*version_tree_, volume, address_.lineage.lost_map_volume_limit);
+    });
     const auto is_released = [&](const auto& entry) { return !catalog.holds.contains(entry.first); };
     for (const auto& entry : entries_) {
         if (is_released(entry)) options_.log.remove_held_root(entry.first);
@@ -154,7 +156,8 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
     const ShardRedundancy redundancy = options_.store.get_status().redundancy;
     // Collection soon releases a lost segment that no volume uses.
     const bool has_lost_data =
-        !redundancy.is_scanning_map && (redundancy.may_affect_all_volumes || !redundancy.unreadable_volumes.empty());
+        !redundancy.is_scanning_map && (redundancy.may_affect_all_volumes || !redundancy.unreadable_volumes.empty() ||
+                                        !redundancy.unreadable_snapshots.empty());
     Result<std::vector<ListedSegment>> segments = co_await options_.reader.read_segments(root.checkpoint.state);
     bool is_partial = has_lost_data && is_damage(segments.status());
     if (is_partial) segments = co_await options_.reader.read_segments(root.checkpoint.state, /*omits_lost_runs=*/true);
@@ -347,8 +350,9 @@ Task<Result<std::vector<StoredRootKey>>> ShardHolds::list_held_roots() const {
 
 Task<Result<bool>> ShardHolds::has_lost_sectors(Bytes manifest_state) const {
     const ChunkReader reader{*background_thread_.storage, address_};
-    co_return co_await run_task_on(*background_thread_.tasks,
-                                   [=] { return scan_for_lost_sectors(reader, manifest_state); });
+    co_return co_await run_task_on(*background_thread_.tasks, [=, tree = version_tree_] {
+        return scan_for_lost_sectors(reader, manifest_state, tree);
+    });
 }
 
 Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {

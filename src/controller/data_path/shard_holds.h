@@ -89,6 +89,7 @@ private:
     const ShardAddress& address_;
     const BackgroundThread& background_thread_;
     std::map<HoldId, Entry> entries_;
+    std::shared_ptr<const VersionTree> version_tree_;
     bool has_volume_with_lost_map_ = false;  // See Lineage::lost_map_volume_limit.
     bool is_audit_requested_ = false;
     DiscoveredRoots unlisted_holds_;  // Those that the bucket has and the catalog lacks.

@@ -30,7 +30,8 @@ ShardMarkers::ShardMarkers(const Options& options)
                                         !is_rule_enabled(Rule::kRetainListedRestorePoints);
                              },
                          .on_segments_released = [this] { options_.store.retry_retained_deletions(); },
-                         .check_interval = kManifestCheckInterval}) {
+                         .check_interval = kManifestCheckInterval}),
+      searches_(options.reader.runtime.executor) {
     if (is_rule_enabled(Rule::kSuccessorRetainsReportedCheckpoint))
         inherited_checkpoint_ = options.log.get_root().reported_checkpoint;
 }
@@ -86,6 +87,7 @@ void ShardMarkers::order_marker(const MarkerRequest& request, Sequence appended_
     if (request.hold_id == kNoHold && markers_.contains(kNoHold) && markers_.at(kNoHold)->id.view != request.id.view)
         inherited_checkpoint_ = options_.log.get_root().reported_checkpoint;
     markers_[request.hold_id] = std::make_unique<Marker>(options_.reader.runtime.executor, request.id);
+    markers_[request.hold_id]->catalog = options_.catalog;
     options_.gate.close(appended_sequence, request.gate_timeout);
     options_.store.capture_checkpoint(
         appended_sequence, std::bind_front(&ShardMarkers::record_capture, this, request.hold_id, request.id));
@@ -103,6 +105,9 @@ void ShardMarkers::record_capture(HoldId hold_id, RestorePointId id, CapturedChe
                    .view = root.view,
                    .checkpoint = std::move(capture.checkpoint),
                    .lineage = root.lineage};
+    marker.root->checkpoint.highest_data_key = root.checkpoint.highest_data_key;
+    marker.root->checkpoint.retained_snapshots = root.checkpoint.retained_snapshots;
+    marker.catalog.reset();
     marker.max_segment_id = get_max_segment_id(*marker.root);
     marker.captured.notify_all();
     marker.tasks.spawn(list_segments(marker, std::move(capture)));
@@ -111,6 +116,7 @@ void ShardMarkers::record_capture(HoldId hold_id, RestorePointId id, CapturedChe
 Task<> ShardMarkers::list_segments(Marker& marker, CapturedCheckpoint capture) const {
     marker.segment_ids =
         co_await run_on(options_.reader.background_thread.tasks->get_executor(), std::move(capture.list_segments));
+    options_.store.retry_retained_deletions();
 }
 
 Task<> ShardMarkers::collect_checkpoint(HoldId hold_id, Marker& marker) const {
@@ -135,6 +141,13 @@ void ShardMarkers::record_publication(RestorePointId id) {
         options_.log.record_restore_point(*published_marker_->root);
     }
     options_.store.retry_retained_deletions();
+    if (inherited_checkpoint_ && searches_.get_task_count() == 0) searches_.spawn(release_inherited_checkpoint());
+}
+
+// An idle shard has no deletion that would start the search.
+Task<> ShardMarkers::release_inherited_checkpoint() {
+    while (inherited_checkpoint_ && inherited_checkpoint_->restore_point_id <= published_id_)
+        co_await find_restore_points();
 }
 
 void ShardMarkers::apply_catalog(const Catalog& catalog) {
@@ -142,6 +155,14 @@ void ShardMarkers::apply_catalog(const Catalog& catalog) {
         return entry.first != kNoHold && !catalog.is_hold_pending(entry.first);
     };
     if (std::erase_if(markers_, is_finished) > 0) options_.store.retry_retained_deletions();
+}
+
+const Catalog& ShardMarkers::get_retained_catalog() const {
+    const Catalog* catalog = options_.catalog.get();
+    for (const auto& [hold_id, marker] : markers_) {
+        if (marker->catalog && marker->catalog->version < catalog->version) catalog = marker->catalog.get();
+    }
+    return *catalog;
 }
 
 Task<> ShardMarkers::find_restore_points() {

@@ -3,15 +3,17 @@
 #include <numeric>
 
 #include "common/mutation.h"
-#include "format/compression.h"
+#include "store/manifest.h"
+#include "store/record_encoder.h"
 
 namespace vdarray {
 namespace {
 
 constexpr Duration kRootBackupDelay = 2s;
 constexpr Duration kAdmissionRetryInterval = 5ms;
+constexpr size_t kReservedRootSize = 11 * kKiB;  // For epoch ranges and holds, which can be added after a checkpoint.
 
-// The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
+// The tails of all of a drive group's shards must fit in the part of a log device that is reserved for repair.
 // Logs move one at a time, so the limit stays that of the original drive groups. A device can be smaller than this
 // controller's log.device_size.
 size_t compute_window_size(const Config& config, const Catalog& catalog, const DriveGroup& drives) {
@@ -25,19 +27,34 @@ size_t compute_window_size(const Config& config, const Catalog& catalog, const D
     return std::min<size_t>(kMaxUncommittedFragmentBytes, reserve / shards_per_drive_group);
 }
 
-RecordHeader make_header(const Piece& piece) {
+// Its payload size is an upper bound until encode_payload has run.
+RecordHeader make_header(const Piece& piece, bool is_encrypted) {
     const IoRequest& request = piece.request;
     return {.offset = request.offset,
             .length = request.length,
+            .is_encrypted = is_encrypted,
             .origin_session = piece.id.session,
             .origin_piece = piece.id.number,
-            .volume = request.volume,
-            .payload_checksum = piece.data_checksum,
+            .branch = request.get_dataset().branch,
             .origin_open_piece_span = piece.open_piece_span,
             .origin_controller = piece.id.controller,
             .operation = request.operation == IoOperation::kWrite       ? Operation::kWrite
                          : request.operation == IoOperation::kZeroRange ? Operation::kZeroRange
                                                                         : Operation::kDropVolume};
+}
+
+// Returns the highest generation whose marker a snapshot or a branch relies on.
+Generation find_last_marked_generation(const Catalog& catalog) {
+    Generation generation = 0;
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (!snapshot.is_pending()) generation = std::max(generation, snapshot.generation);
+    }
+    for (const auto& [branch, origin] : catalog.branches.origins) generation = std::max(generation, origin.generation);
+    return generation;
+}
+
+IoResult make_read_failure(const Status& error) {
+    return {absl::IsNotFound(error) ? IoStatus::kNoVolume : IoStatus::kDataLoss};
 }
 
 std::vector<VolumeId> list_last_deletions(const Catalog& catalog, ShardId shard) {
@@ -58,6 +75,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     : executor_(options.runtime.executor),
       catalog_(options.catalog),
       listener_(options.listener),
+      cipher_(options.cipher),
       background_threads_(options.background_threads),
       background_thread_number_(shard.root.shard / kControllerCount),
       applied_pieces_(shard.root.applied_pieces),
@@ -65,20 +83,20 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       crossing_writes_(shard.holders.get_last_sequence()),
       load_(executor_, options.config.array.heartbeat_interval),
       is_replaying_headers_(!shard.holders.slots.empty()),
-      max_write_hold_(options.config.array.failure_timeout / 2),
-      write_hold_(executor_),
+      max_write_pause_(options.config.array.failure_timeout / 2),
+      write_pause_(executor_),
       admission_timer_(executor_),
       log_({options.runtime, options.batcher, options.takeover,
             compute_window_size(options.config, *catalog_, options.batcher.get_drives()), kRootBackupDelay},
            std::move(shard), *this),
+      barrier_(executor_, log_.get_queue(), [this] { admit_waiting_pieces(); }),
       failed_reads_(executor_),
       marker_gate_(executor_,
-                   [this](const PieceId& id, IoResult result) {
+                   [this](const PieceId& id, IoResult&& result) {
                        if (id.is_mutation) return report_mutation_result(id, std::move(result));
                        listener_.on_piece_result(id, std::move(result));
                    }),
       tasks_(executor_) {
-    last_appended_sequence_ = log_.get_queue().get_commit_sequence();
     const Root& root = log_.get_root();
     const Config::Controller& limits = options.config.controller;
     ShardAddress address{root.array_id, root.shard, catalog_->topology.original_drive_group_count, root.lineage};
@@ -88,9 +106,12 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .config = options.config,
          .log = *this,
          .storage = options.storage,
+         .cipher = options.cipher,
          .write_cache = options.write_cache,
          .background_threads = options.background_threads,
+         .bulk_read_threads = options.bulk_read_threads,
          .address = address,
+         .log_drive_group = options.batcher.get_drives().get_index(),
          .shard_count = catalog_->shard_count,
          .epoch = root.epoch,
          .checkpoint = root.checkpoint,
@@ -100,7 +121,13 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     stored_roots_.emplace(options.runtime, address,
                           options.background_threads[root.shard % options.background_threads.size()]);
     holds_.emplace(ShardHolds::Options{*stored_roots_, log_, *store_, catalog_->shard_count});
-    markers_.emplace(ShardMarkers::Options{*stored_roots_, log_, *store_, marker_gate_, *holds_});
+    markers_.emplace(ShardMarkers::Options{*stored_roots_, log_, *store_, marker_gate_, *holds_, catalog_});
+    // A takeover from old log devices can have lost markers. New writes would then belong to existing snapshots.
+    if (const Generation flushed = get_checkpoint_generation(root.checkpoint);
+        flushed + 1 < catalog_->branches.next_generation) {
+        if (const Generation last = find_last_marked_generation(*catalog_); last > flushed)
+            barrier_.repeat_marker(last);
+    }
     apply_catalog();
     tasks_.spawn(deliver_early_results());
 }
@@ -119,10 +146,27 @@ Task<> ShardOwner::find_holds() {
 }
 
 void ShardOwner::apply_catalog() {
-    catalog_changed_.notify_all();
     markers_->apply_catalog(*catalog_);
     holds_->apply_catalog(*catalog_);
     if (catalog_->restore.needed_source_ids.empty()) store_->forget_restore_sources();
+    store_->set_version_tree(catalog_->version_tree);
+    if (catalog_->encryption.plaintext_stage == PlaintextStage::kInSegments && cipher_.is_active() &&
+        plaintext_removal_ == PlaintextRemoval::kNotStarted) {
+        plaintext_removal_ = PlaintextRemoval::kFlushing;
+        tasks_.spawn(remove_plaintext());
+    }
+    catalog_changed_.notify_all();
+    start_pieces(std::exchange(deferred_mutations_, {}));
+}
+
+bool ShardOwner::needs_later_catalog(const IoRequest& request) const {
+    const VersionTree& tree = get_version_tree();
+    return !tree.can_resolve_dataset(request.dataset) || !tree.can_resolve_dataset(request.base_dataset);
+}
+
+bool ShardOwner::must_defer_mutation(const Piece& piece) const {
+    return (piece.is_retry && is_replaying_headers_) || needs_later_catalog(piece.request) ||
+           overlaps_earlier_piece(piece, deferred_mutations_);
 }
 
 void ShardOwner::submit(Piece piece) {
@@ -142,15 +186,16 @@ void ShardOwner::start_pieces(std::vector<Piece> pieces) {
     for (Piece& piece : pieces) start_piece(std::move(piece));
 }
 
-void ShardOwner::start_piece(Piece piece) {
+void ShardOwner::start_piece(Piece&& piece) {
+    if (is_control_operation(piece.request.operation)) return tasks_.spawn(serve_control_request(std::move(piece)));
     load_.record_piece(piece);
     if (!are_mutations_waiting()) record_mutation_progress();
     if (piece.request.operation == IoOperation::kEnforceCatalog) {
         tasks_.spawn(enforce_catalog(std::move(piece)));
     } else if (!piece.id.is_mutation) {
         tasks_.spawn(serve_read(std::move(piece)));
-    } else if (is_replaying_headers_ && (piece.is_retry || overlaps_earlier_piece(piece, deferred_retries_))) {
-        deferred_retries_.push_back(std::move(piece));
+    } else if (must_defer_mutation(piece)) {
+        deferred_mutations_.push_back(std::move(piece));
     } else if (!waiting_pieces_.empty() || !try_to_admit(piece)) {
         waiting_pieces_.push_back(std::move(piece));
         admit_waiting_pieces();
@@ -158,8 +203,8 @@ void ShardOwner::start_piece(Piece piece) {
 }
 
 void ShardOwner::cancel_waiting_piece(const PieceId& id) {
-    if (const auto retry = std::ranges::find(deferred_retries_, id, &Piece::id); retry != deferred_retries_.end())
-        retry->is_cancelled = true;
+    const auto deferred = std::ranges::find(deferred_mutations_, id, &Piece::id);
+    if (deferred != deferred_mutations_.end()) deferred->is_cancelled = true;
     const auto piece = std::ranges::find(waiting_pieces_, id, &Piece::id);
     if (piece == waiting_pieces_.end()) return;
     waiting_pieces_.erase(piece);
@@ -184,19 +229,25 @@ void ShardOwner::record_mutation_progress() {
 
 void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
     const auto is_discarded = [controller](const Piece& piece) { return piece.id.controller == controller; };
-    std::erase_if(deferred_retries_, is_discarded);
+    std::erase_if(deferred_mutations_, is_discarded);
     std::erase_if(waiting_pieces_, is_discarded);
     start_pieces(confirmations_.discard_pieces(controller));
 }
 
 void ShardOwner::admit_waiting_pieces() {
+    // Writes that wait for space must not block the records that free it.
+    if (!waiting_pieces_.empty() && is_waiting_for_space()) {
+        std::erase_if(waiting_pieces_, [this](Piece& piece) {
+            return piece.request.operation == IoOperation::kDropVolume && try_to_admit(piece);
+        });
+    }
     while (!waiting_pieces_.empty() && try_to_admit(waiting_pieces_.front())) waiting_pieces_.pop_front();
     if (waiting_pieces_.empty() || admission_timer_.is_pending()) return;
     admission_timer_.start(kAdmissionRetryInterval, [this] { admit_waiting_pieces(); });
 }
 
-void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
-    if (result.status != IoStatus::kCancelled && result.status != IoStatus::kNeedsConfirmation)
+void ShardOwner::report_mutation_result(const PieceId& id, IoResult&& result) {
+    if (id.is_mutation && result.status != IoStatus::kCancelled && result.status != IoStatus::kNeedsConfirmation)
         record_mutation_progress();
     result.local_mutation_count = confirmations_.get_local_mutation_count();
     result.refusal_version = writers_.get_refusal_version();
@@ -205,23 +256,24 @@ void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
 }
 
 Task<> ShardOwner::empty_log() {
-    const Instant deadline = executor_.get_time() + max_write_hold_;
-    write_hold_.start(deadline, [] {});
-    while (log_.get_queue().has_uncommitted_records() && write_hold_.is_pending()) co_await sleep_for(200us);
+    const Instant deadline = executor_.get_time() + max_write_pause_;
+    write_pause_.start(deadline, [] {});
+    while (log_.get_queue().has_uncommitted_records() && write_pause_.is_pending()) co_await sleep_for(200us);
     co_await await_with_timeout(log_.flush(), deadline - executor_.get_time());
 }
 
 double ShardOwner::get_backpressure() const {
-    if (write_hold_.is_pending() || log_.has_unrepaired_tail()) return 1;
+    if (write_pause_.is_pending() || log_.has_unrepaired_tail()) return 1;
     // On a full array, the operations that free space must get through.
     return std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
 }
 
 bool ShardOwner::try_to_admit(Piece& piece) {
-    if (get_backpressure() >= 1) return false;
+    if (get_backpressure() >= 1 || !barrier_.try_prepare_append()) return false;
     std::optional<IoResult> result = find_early_result(piece);
+    if (result && result->status == IoStatus::kNoSpace && is_waiting_for_space()) return false;
     if (!result) {
-        const RecordHeader header = make_header(piece);
+        const RecordHeader header = make_header(piece, cipher_.is_active() && !piece.request.data.empty());
         if (!log_.get_queue().has_room_for(header)) return false;
         // This check must be where the order of writes is decided.
         const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer, executor_.get_time());
@@ -229,13 +281,12 @@ bool ShardOwner::try_to_admit(Piece& piece) {
             highest_request_catalog_version_ =
                 std::max(highest_request_catalog_version_, piece.request.catalog_version);
             Record record{header, std::move(piece.request.data)};
-            // A busy worker leaves compression to flush.
-            if (!log_.get_queue().is_behind_schedule()) compress_record(record);
+            encode_payload(record, get_version_tree().get_family(header.branch), cipher_, encrypted_payloads_,
+                           /*defers_compression=*/log_.get_queue().is_behind_schedule());
             log_.get_queue().append(std::move(record));
-            ++last_appended_sequence_;
             return true;
         }
-        result = {.status = IoStatus::kNeedsProof, .proof_token = token};
+        result = {.status = IoStatus::kNeedsProof, .proof_id = token};
     }
     add_early_result(piece.id, *std::move(result));
     return true;
@@ -249,13 +300,17 @@ std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) {
     if (piece.is_cancelled) return IoResult{.status = IoStatus::kCancelled};
     if (request.operation == IoOperation::kDropVolume) return std::nullopt;
     if (!access_.is_request_allowed(*catalog_, request)) return IoResult{.status = IoStatus::kNoVolume};
-    if (request.operation == IoOperation::kWrite && store_->is_full()) return IoResult{.status = IoStatus::kNoSpace};
+    if (!request.dataset.is_head() || get_version_tree().is_dataset_removed(request.get_dataset()))
+        return IoResult{.status = IoStatus::kNoVolume};
+    if (request.operation == IoOperation::kWrite &&
+        (store_->is_full() || std::ranges::binary_search(full_volumes_, request.volume)))
+        return IoResult{.status = IoStatus::kNoSpace};
     return std::nullopt;
 }
 
 Task<> ShardOwner::enforce_catalog(Piece piece) {
     while (catalog_->version < piece.request.catalog_version) co_await catalog_changed_.wait();
-    const Sequence last_sequence = last_appended_sequence_;
+    const Sequence last_sequence = log_.get_queue().get_last_sequence();
     while (log_.get_queue().get_commit_sequence() < last_sequence) co_await sleep_for(1ms);
     co_await confirm_epoch();
     listener_.on_piece_result(piece.id, {});
@@ -270,15 +325,18 @@ void ShardOwner::on_commit(Record record) {
     }
     crossing_writes_.add_record(header);
     store_->apply(std::move(record));
+    barrier_.record_commit(header);
     admit_waiting_pieces();
+    if (header.is_marker()) return;
     marker_gate_.pass_result(
         header.sequence,
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
 
+// The records that a branch inherits precede a committed marker, so every later takeover recovers them.
 bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
     return std::ranges::any_of(unrepaired_headers_, [&](const RecordHeader& header) {
-        return header.volume == request.volume &&
+        return !header.is_marker() && header.branch == request.get_dataset().branch &&
                (header.operation == Operation::kDropVolume || request.operation != IoOperation::kRead ||
                 (header.offset < request.offset + request.length && request.offset < header.offset + header.length));
     });
@@ -286,6 +344,8 @@ bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
 
 Task<> ShardOwner::serve_read(Piece piece) {
     const IoRequest& request = piece.request;
+    const VolumeDataset dataset = request.get_dataset();
+    while (needs_later_catalog(request)) co_await catalog_changed_.wait();
     while (log_.has_unrepaired_tail() && is_replaying_headers_) co_await sleep_for(kAdmissionRetryInterval);
     if (depends_on_unrepaired_record(request)) {
         co_await sleep_for(0ns);  // The listener must not be called from inside submit().
@@ -296,14 +356,22 @@ Task<> ShardOwner::serve_read(Piece piece) {
     IoResult result;
     if (request.operation == IoOperation::kRead) {
         const Sequence start_sequence = crossing_writes_.get_last_sequence();
-        Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
-        if (!data.ok()) failed_reads_.add_read(*store_, request.volume, request.offset, request.length);
-        result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
+        const TrafficClass traffic_class = piece.is_backlogged ? TrafficClass::kBulk : TrafficClass::kLowLatency;
+        Result<Buffer> data = co_await store_->read(dataset, request.offset, request.length, traffic_class);
+        if (absl::IsDataLoss(data.status())) failed_reads_.add_read(*store_, dataset, request.offset, request.length);
+        result = data.ok() ? IoResult{.data = *std::move(data)} : make_read_failure(data.status());
         result.version = crossing_writes_.get_read_version(request, start_sequence);
     } else {
-        auto extents = co_await store_->get_allocation(request.volume, request.offset, request.length);
-        result = extents.ok() ? IoResult{.extents = *std::move(extents)} : IoResult{IoStatus::kDataLoss};
+        auto extents =
+            co_await (request.operation == IoOperation::kGetChanges
+                          ? store_->get_changes(dataset, request.base_dataset, request.offset, request.length)
+                          : store_->get_allocation(dataset, request.offset, request.length));
+        result = extents.ok() ? IoResult{.extents = *std::move(extents)} : make_read_failure(extents.status());
     }
+    // The store has awaited the recovered markers.
+    if (result.status == IoStatus::kOk && !is_replaying_headers_ &&
+        (datasets_.is_dataset_damaged(dataset) || datasets_.is_dataset_damaged(request.base_dataset)))
+        result = {.status = IoStatus::kDataLoss};
     if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
         co_await confirmation;
     } else {
@@ -312,6 +380,28 @@ Task<> ShardOwner::serve_read(Piece piece) {
     read_arrival_times_.erase(arrival);
     if (!access_.is_request_allowed(*catalog_, request)) result = {.status = IoStatus::kNoVolume};
     marker_gate_.pass_result(log_.get_queue().get_commit_sequence(), piece.id, std::move(result));
+}
+
+// A request that was repeated for a new owner can find its marker in the recovered log.
+bool ShardOwner::can_order_marker(Generation generation) const {
+    return !is_replaying_headers_ && generation > store_->get_generation() && barrier_.can_order_marker(generation) &&
+           get_backpressure() < 1;
+}
+
+Task<> ShardOwner::serve_control_request(Piece piece) {
+    const IoRequest& request = piece.request;
+    const Generation generation = request.dataset.generation;
+    IoResult result;
+    if (request.operation == IoOperation::kGetSnapshotUsage) {
+        result.data = Buffer::copy_from(encode(store_->get_snapshot_usages()));
+    } else if (request.operation == IoOperation::kReleaseMarker) {
+        if (!co_await barrier_.release_writes(generation)) result.status = IoStatus::kCancelled;
+    } else if (!can_order_marker(generation) || !log_.describe_stall().empty()) {
+        result.status = IoStatus::kCancelled;
+    } else if (request.operation == IoOperation::kOrderMarker) {
+        barrier_.order_marker(generation, request.pause_timeout_ms * 1ms);
+    }
+    add_early_result(piece.id, std::move(result));
 }
 
 // Runs within the executor's iteration. After a failover a host's whole backlog needs a proof, and one window of
@@ -323,6 +413,17 @@ Task<> ShardOwner::deliver_early_results() {
     }
 }
 
+Task<> ShardOwner::remove_plaintext() {
+    const Sequence last_plaintext_sequence = log_.get_queue().get_last_sequence();
+    do {
+        co_await sleep_for(kAdmissionRetryInterval);
+    } while (log_.get_queue().get_commit_sequence() < last_plaintext_sequence);
+    co_await log_.flush();
+    plaintext_removal_ = PlaintextRemoval::kRewritingSegments;
+    co_await store_->wait_until_plaintext_is_deleted();
+    plaintext_removal_ = PlaintextRemoval::kComplete;
+}
+
 const BackgroundThread& ShardOwner::select_background_thread() {
     return background_threads_[background_thread_number_++ % background_threads_.size()];
 }
@@ -331,22 +432,26 @@ Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
     if (!is_replaying_headers_) co_return;
     const auto applied_pieces = std::make_shared<AppliedPieceTable>(applied_pieces_);
     const auto unrepaired_headers = std::make_shared<std::vector<RecordHeader>>();
-    const auto add_header = [applied_pieces, unrepaired_headers, commit_sequence = log_.get_root().commit_sequence,
+    const auto marked_generations = std::make_shared<std::vector<Generation>>();
+    const auto add_header = [applied_pieces, marked_generations, unrepaired_headers,
+                             commit_sequence = log_.get_root().commit_sequence,
                              consumer = std::move(consumer)](const RecordHeader& header) {
         if (header.sequence <= commit_sequence) {
             applied_pieces->add_record(header);
         } else {
             unrepaired_headers->push_back(header);
         }
+        if (header.operation == Operation::kMarker) marked_generations->push_back(header.get_marker_generation());
         consumer(header);
     };
     const BackgroundThread& thread = select_background_thread();
     co_await log_.scan_recovered_headers(add_header, *thread.tasks, *thread.log_reader);
     applied_pieces_ = *applied_pieces;
     unrepaired_headers_ = std::move(*unrepaired_headers);
+    for (const Generation generation : *marked_generations) datasets_.record_recovered_marker(generation);
     is_replaying_headers_ = false;
     for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
-    start_pieces(std::exchange(deferred_retries_, {}));
+    start_pieces(std::exchange(deferred_mutations_, {}));
 }
 
 Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequences) {
@@ -364,18 +469,25 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
     ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
                      checkpoint.state.size());
     checkpoint.catalog_version = std::max(catalog_->version, highest_request_catalog_version_);
-    checkpoint.deleted_volumes = list_last_deletions(*catalog_, log_.get_root().shard);
+    if (std::exchange(deletions_catalog_version_, catalog_->version) != catalog_->version)
+        last_deletions_ = list_last_deletions(*catalog_, log_.get_root().shard);
+    checkpoint.deleted_volumes = last_deletions_;
     AppliedPieceTable applied_pieces = applied_pieces_;
     for (const RecordHeader& header : unrepaired_headers_) {
         if (header.sequence <= checkpoint.flushed_sequence) applied_pieces.add_record(header);
     }
+    checkpoint.highest_data_key = cipher_.get_active_key_number();
+    const size_t used_size =
+        encode(checkpoint).size() + encode(applied_pieces.get_entries()).size() + kReservedRootSize;
+    datasets_.describe_checkpoint(checkpoint, markers_->get_retained_catalog(),
+                                  kMaxDataRootSize - std::min(kMaxDataRootSize, used_size));
     co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces.get_entries());
 }
 
 Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
 
 bool ShardOwner::has_open_mutations() const {
-    return log_.get_queue().has_uncommitted_records() || !waiting_pieces_.empty() || !deferred_retries_.empty();
+    return log_.get_queue().has_uncommitted_records() || !waiting_pieces_.empty() || !deferred_mutations_.empty();
 }
 
 ShardWait ShardOwner::get_wait() const {
@@ -394,9 +506,21 @@ ShardStatus ShardOwner::get_status() const {
     StoreStatus store = store_->get_status();
     store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
     store.redundancy.is_root_copy_superseded = log_.is_root_copy_superseded();
-    store.redundancy.is_clone_running = log_.is_clone_running();
+    store.redundancy.is_fork_running = log_.is_fork_running();
     store.redundancy.root_revision = log_.get_root().revision;
     store.redundancy.copied_root_revision = log_.get_copied_revision();
+    std::vector<VolumeDataset> damaged_snapshots;
+    if (!is_replaying_headers_) {
+        for (const VolumeDataset dataset : datasets_.list_damaged_datasets(*catalog_)) {
+            if (!dataset.is_head() && damaged_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount)
+                damaged_snapshots.push_back(dataset);
+            if (dataset.is_head()) {
+                store.redundancy.unreadable_volumes.push_back(get_version_tree().find_dataset(dataset)->volume);
+            } else if (store.redundancy.unreadable_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount) {
+                store.redundancy.unreadable_snapshots.push_back(dataset);
+            }
+        }
+    }
     // A verification waits for a retry of the failed reads, unless that is stuck.
     constexpr Duration kReadRetryTimeout = 20s;
     const Instant verification_time = log_.get_last_verification_time();
@@ -416,7 +540,7 @@ ShardStatus ShardOwner::get_status() const {
             .write_buffer_fill = store.write_buffer_fill,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,
-            .redundancy = failed_reads_.add_volumes(store.redundancy),
+            .redundancy = failed_reads_.add_datasets(store.redundancy, get_version_tree()),
             .has_inherited_records = log_.has_inherited_records(),
             .lagging_member_mask = log_.get_root().get_lagging_slots(),
             .slow_member_mask = log_.get_slow_members(),
@@ -424,7 +548,12 @@ ShardStatus ShardOwner::get_status() const {
             .outage = log_.get_outage(),
             .holds = holds_->get_status(),
             .lost_map_volume_limit = log_.get_root().lineage.lost_map_volume_limit,
-            .wait = get_wait()};
+            .wait = get_wait(),
+            .snapshot_bytes = store.snapshot_bytes,
+            .damaged_snapshots = std::move(damaged_snapshots),
+            .plaintext_bytes = store.plaintext_bytes +
+                               (plaintext_removal_ <= PlaintextRemoval::kFlushing ? store.usage.unflushed_bytes : 0),
+            .is_plaintext_removed = plaintext_removal_ == PlaintextRemoval::kComplete};
 }
 
 }  // namespace vdarray

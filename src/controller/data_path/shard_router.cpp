@@ -1,7 +1,5 @@
 #include "controller/data_path/shard_router.h"
 
-#include "common/checksum.h"
-
 namespace vdarray {
 namespace {
 
@@ -11,6 +9,8 @@ constexpr uint64_t kMaxLaneCost = 1 * kMiB;
 constexpr Duration kMaxMutationAge = 50ms;
 // A sparse flow with less than this open ignores those bounds, so that it never waits behind a bulk transfer.
 constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
+// Sparse flows alone can keep a slow shard above kMaxMutationAge, and must not starve the backlogged ones.
+constexpr uint64_t kGuaranteedBacklogCost = 128 * kKiB;
 // Bounds the bitmap that a root keeps for retries.
 constexpr size_t kMaxMutationSpan = 4096;
 constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
@@ -19,12 +19,8 @@ constexpr size_t kMaxPartialWriteCount = 4096;
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
 
-Instant get_client_arrival_time(const RoutedRequest& request) {
-    return request.io.arrival_time.value_or(request.arrival_time);
-}
-
-bool is_connection_open(const RoutedRequest& request, Instant now) {
-    return !request.io.close_monitor || request.io.close_monitor->query_state(now) == CloseMonitor::State::kOpen;
+bool is_connection_open(const RoutedRequest& request) {
+    return !request.io.close_monitor || request.io.close_monitor->query_state() == CloseMonitor::State::kOpen;
 }
 
 }  // namespace
@@ -40,7 +36,10 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Req
       next_partial_write_token_(runtime.random.generate_id() / 2) {}
 
 void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
+    close_detector_.prefetch_region(request);
     auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), executor_->get_time());
+    // The writes that a barrier holds must not delay its release.
+    if (is_control_operation(routed->io.operation)) return start_piece(routed, {});
     if (!routed->applied_pieces.empty()) resume_partial_write(*routed);
     scheduler_->add_request(*this, std::move(routed));
 }
@@ -72,8 +71,7 @@ void ShardRouter::send_resolution(size_t position) {
 
 void ShardRouter::confirm_piece(size_t position) {
     OpenPiece& piece = mutations_.pieces[position];
-    if (piece.parent->is_cancelled || is_connection_open(*piece.parent, executor_->get_time()))
-        return send_resolution(position);
+    if (piece.parent->is_cancelled || is_connection_open(*piece.parent)) return send_resolution(position);
     piece.needs_confirmation = has_unconfirmed_pieces_ = true;
     start_removal_timer();
 }
@@ -160,10 +158,19 @@ bool ShardRouter::can_start_piece(const Flow& flow) const {
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;
     if (lane.pieces.empty() || (flow.flow_class == FlowClass::kSparse && flow.open_cost < kGuaranteedFlowCost))
         return true;
+    const uint64_t class_cost = lane.charged_costs[static_cast<size_t>(flow.flow_class)];
+    if (flow.flow_class == FlowClass::kBacklogged && class_cost < kGuaranteedBacklogCost) return true;
     const PieceCharge& oldest = lane.pieces.front().charge;
-    return lane.charged_costs[static_cast<size_t>(flow.flow_class)] < kMaxLaneCost &&
+    return class_cost < kMaxLaneCost &&
            !(is_mutation && oldest.flow != nullptr &&
              executor_->get_time() - std::max(oldest.start_time, lane.last_result_time) > kMaxMutationAge);
+}
+
+// Only the router of the owner's controller knows of every access.
+CloseMonitor::State ShardRouter::get_connection_state(const RoutedRequest& request, Instant now) const {
+    const bool is_owner_local = owner_epoch_ != Epoch{} && owner_epoch_.get_controller() == controller_;
+    return is_owner_local ? close_detector_.get_connection_state(request, now)
+                          : request.io.close_monitor->query_state();
 }
 
 void ShardRouter::start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge) {
@@ -171,7 +178,7 @@ void ShardRouter::start_piece(const std::shared_ptr<RoutedRequest>& request, Pie
     lane.pieces.push_back({request, charge, request->next_piece_index++});
     lane.charged_costs[static_cast<size_t>(charge.flow_class)] += charge.cost;
     request->skip_applied_pieces();
-    if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1);
+    if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1, /*is_known_open=*/true);
 }
 
 void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency) {
@@ -182,19 +189,20 @@ void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, bool should_recor
     scheduler_->resume_flows(*this, lane.is_mutation);
 }
 
-void ShardRouter::send_piece(Lane& lane, size_t position) {
+void ShardRouter::send_piece(Lane& lane, size_t position, bool is_known_open) {
     OpenPiece& open_piece = lane.pieces[position];
     const RoutedRequest& parent = *open_piece.parent;
     Piece piece{.id = get_piece_id(lane, position),
                 .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
+                .is_backlogged = open_piece.charge.flow_class == FlowClass::kBacklogged,
                 .request = parent.io};
     // A write with a client id needs a proof instead. A new owner knows nothing of the writes that earlier owners
     // received after a close.
     if (parent.io.close_monitor && parent.io.writer.host == parent.io.writer.exclusive_host && !parent.is_cancelled) {
         piece.known_local_mutation_count =
-            is_connection_open(parent, executor_->get_time()) ? local_mutation_count_ : Piece::kUnconfirmed;
+            is_known_open || is_connection_open(parent) ? local_mutation_count_ : Piece::kUnconfirmed;
     }
     open_piece.needs_confirmation = false;
     IoRequest& request = piece.request;
@@ -207,7 +215,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         request.offset = offset;
         request.length = length;
     }
-    piece.data_checksum = compute_crc32c(request.data);
+    if (is_known_open) close_detector_.record_access(request);
     listener_->send_piece(std::move(piece));
 }
 
@@ -215,12 +223,13 @@ void ShardRouter::set_owner(Epoch epoch) {
     if (epoch <= owner_epoch_) return;
     owner_epoch_ = epoch;
     local_mutation_count_ = 0;
+    close_detector_.invalidate_results();
     for (Lane* lane : {&mutations_, &reads_}) {
         for (size_t position = 0; position < lane->pieces.size(); ++position) {
             if (!lane->pieces[position].parent) continue;
             // Retries wait for the replay of the log's headers, and new writes need not.
             release_charge(*lane, lane->pieces[position], false);
-            send_piece(*lane, position);
+            send_piece(*lane, position, /*is_known_open=*/false);
         }
     }
 }
@@ -241,6 +250,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     lane.last_result_time = executor_->get_time();
     if (id.is_mutation) backpressure_ = result.backpressure;
     const bool has_backlog = piece.charge.flow != nullptr && !piece.charge.flow->entries.empty();
+    const bool is_backlogged = piece.charge.flow_class == FlowClass::kBacklogged;
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
@@ -253,13 +263,14 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
             return is_mutation(request.io.operation) && request.io.volume == refused.volume &&
                    request.io.writer.host == refused.writer.host &&
                    request.io.writer.association == refused.writer.association &&
-                   (outdated_version == 0 ? request.io.writer.proof_token != result.proof_token
+                   (outdated_version == 0 ? request.io.writer.proof_id != result.proof_id
                                           : request.io.writer.expected_refusal_version == outdated_version);
         });
     }
     // Otherwise each waiting flow would use a turn of the volume's limit for its refusal, before any proven write.
     if (result.status == IoStatus::kNeedsProof) scheduler_->refund_piece(*piece.parent, piece.index);
     merge_result(*piece.parent, piece.index, std::move(result));
+    piece.parent->result.is_backlogged = is_backlogged;
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);
     if (is_complete) complete_request(*piece.parent);
@@ -278,7 +289,7 @@ void ShardRouter::merge_result(RoutedRequest& parent, uint32_t index, IoResult r
 bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent) {
     if (!parent->split_read || parent->result.status != IoStatus::kOk) return false;
     if (!parent->split_read->plan_next_round()) {
-        parent->result.data = parent->split_read->take_data();
+        parent->result.data_pieces = parent->split_read->take_pieces();
         return false;
     }
     parent->piece_count = parent->split_read->get_round_ranges().size();
@@ -291,8 +302,6 @@ void ShardRouter::complete_request(RoutedRequest& request) {
     if (request.result.status == IoStatus::kNeedsProof) {
         request.result.stream = request.stream;
         suspend_partial_write(request);
-    } else if (request.result.status != IoStatus::kCancelled) {
-        listener_->on_request_complete(request.io, executor_->get_time() - get_client_arrival_time(request));
     }
     request.on_complete(std::move(request.result));
 }
@@ -302,11 +311,11 @@ void ShardRouter::suspend_partial_write(RoutedRequest& request) {
     // The oldest entries belong to associations that ended without a proof.
     if (partial_writes_.size() >= kMaxPartialWriteCount) partial_writes_.erase(partial_writes_.begin());
     const uint64_t token = next_partial_write_token_++;
-    partial_writes_[token] = {std::exchange(request.result.proof_token, token), std::move(request.applied_pieces)};
+    partial_writes_[token] = {std::exchange(request.result.proof_id, token), std::move(request.applied_pieces)};
 }
 
 void ShardRouter::resume_partial_write(RoutedRequest& request) {
-    uint64_t& token = request.io.writer.proof_token;
+    uint64_t& token = request.io.writer.proof_id;
     if (auto entry = partial_writes_.extract(token)) {
         token = entry.mapped().owner_token;
         request.applied_pieces = std::move(entry.mapped().applied_pieces);

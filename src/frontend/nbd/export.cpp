@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "catalog/nbd_sessions.h"
 #include "frontend/client_connection.h"
 
 namespace vdarray::nbd {
@@ -40,6 +41,14 @@ bool try_parse_query(const std::string& query, ExportName& name) {
     return client_id.has_value() == generation.has_value();
 }
 
+// The grant of a volume does not extend to its snapshots.
+bool is_visible_since(const Catalog& catalog, const Volume& volume, const HostIdentity& host,
+                      uint64_t catalog_version) {
+    const HostAccess access = catalog.resolve_host_access(host);
+    if (volume.is_snapshot() && !catalog.granted_snapshots.contains(volume.id)) return access.is_unrestricted;
+    return access.is_volume_visible_since(volume.id, catalog_version);
+}
+
 std::optional<uint64_t> find_recorded_generation(const Volume& volume, const ClientGeneration& client) {
     const auto entry = volume.client_generations.find(client.client_id);
     return entry == volume.client_generations.end() ? std::nullopt : std::optional(entry->second);
@@ -59,13 +68,36 @@ Result<ExportName> parse_export_name(std::string_view text) {
         kMaxClientIdLength);
 }
 
+Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& name, const HostIdentity& host) {
+    std::optional<Volume> volume = catalog.find_snapshot(name.volume_name);
+    if (const Volume* writable = catalog.find_volume(name.volume_name)) volume = *writable;
+    if (!volume || !is_visible_since(catalog, *volume, host, catalog.version)) {
+        return make_error(StatusCode::kNotFound,
+                          "no such {0} is granted to {1}: see `vdarray {0} list` and `vdarray host grant`",
+                          SnapshotName::parse(name.volume_name) ? "snapshot" : "volume", host.address);
+    }
+    const uint32_t id = get_export_id(*volume);
+    if (name.volume_id.value_or(id) == id) return *std::move(volume);
+    return make_error(StatusCode::kNotFound, "{0} {1} has id {2}, not {3}: see `vdarray {0} list --json`",
+                      volume->is_snapshot() ? "snapshot" : "volume", volume->name, id, *name.volume_id);
+}
+
 bool is_host_exclusive(const HostAccess& access) { return access.host != nullptr && !access.host->allows_multi_conn; }
 
 Status check_export(const Catalog& catalog, const Export& target) {
+    if (!target.dataset.is_head()) {
+        const std::optional<Volume> snapshot = catalog.find_snapshot(target.dataset);
+        if (snapshot && is_visible_since(catalog, *snapshot, target.host, target.catalog_version)) return {};
+        return make_error(StatusCode::kNotFound, "snapshot {} was deleted, or its grant was revoked",
+                          target.dataset.generation);
+    }
     const Volume* volume = catalog.find_volume(target.volume);
     const HostAccess access = catalog.resolve_host_access(target.host);
     if (volume == nullptr || !access.is_volume_visible_since(target.volume, target.catalog_version)) {
         return make_error(StatusCode::kNotFound, "volume {} was deleted, or its grant was revoked", target.volume);
+    }
+    if (volume->get_dataset() != target.dataset) {
+        return make_error(StatusCode::kNotFound, "volume {} was rolled back", volume->name);
     }
     if (is_host_exclusive(access) != target.exclusive_writer.has_value())
         return make_error(StatusCode::kFailedPrecondition, "the multi-conn setting of host {} changed",

@@ -16,34 +16,48 @@ struct ClientGeneration {
     uint64_t generation = 0;
 };
 
-// `VOLUME`, optionally with a query of `id=VOLUME_ID`, `client=ID&generation=N`, or both.
+// `VOLUME` or `VOLUME@SNAPSHOT`, optionally with a query of `id=N`, `client=ID&generation=N`, or both.
 struct ExportName {
     std::string volume_name;
-    std::optional<VolumeId> volume_id;
+    std::optional<VolumeId> volume_id;  // For a snapshot, its generation.
     std::optional<ClientGeneration> client;
 };
 
 Result<ExportName> parse_export_name(std::string_view text);
 
+// Fails if the volume or snapshot is hidden from `host`, or has another id than `name.volume_id`.
+Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& name, const HostIdentity& host);
+
+// Absent for base:allocation. Otherwise the snapshot whose differences from the export it reports.
+using MetaContext = std::optional<VolumeDataset>;
+
+// A connection of an exclusive host. See writer_fence.h.
+struct ExclusiveWriter {
+    uint64_t association = 0;
+    uint64_t previous_association = 0;  // The entry of Host::nbd_writers that its handshake read.
+};
+
 // The outcome of a negotiation.
 struct Export {
     VolumeId volume = 0;
+    VolumeDataset dataset;
+    VolumeId attachment_id = 0;
     ShardId shard = 0;
     uint64_t size_bytes = 0;
     uint64_t catalog_version = 0;  // Older catalogs say nothing about this export.
     HostIdentity host;
     std::optional<ClientGeneration> client;
     bool has_structured_replies = false;
-    bool has_allocation_context = false;
-    std::optional<NbdWriter> exclusive_writer;  // Set if the host is exclusive.
+    std::vector<MetaContext> contexts;                // Their ids are consecutive from kFirstContextId.
+    std::optional<ExclusiveWriter> exclusive_writer;  // Set if the host is exclusive, except for a snapshot.
     ControllerIndex controller = 0;
     std::string session_key;
     std::optional<NbdSession> session;  // The stored session that counts this connection.
 };
 
 bool is_host_exclusive(const HostAccess& access);
-// Fails if the volume is gone or hidden from the host, if the host's multi-conn setting has changed, or if the client
-// has opened a higher generation.
+// Fails if the volume is gone, rolled back or hidden from the host, if the host's multi-conn setting has changed, or if
+// the client has opened a higher generation.
 Status check_export(const Catalog& catalog, const Export& target);
 // For an export with a client. Leaves `catalog` unchanged if it fails.
 Status record_generation(Catalog& catalog, const Export& target);

@@ -15,6 +15,8 @@ from common import BASE_PORT, BINARY, CONTROLLERS, IS_CONTROL, KIB, MIB, VOLUMES
 from log_identity import erase_log_identity
 
 WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="restore-", dir="/dev/shm"))
+KEY_PATH = WORK_DIRECTORY / "encryption.key"  # Shared, so that each array can restore the others.
+KEY_PATH.write_text(os.urandom(32).hex())
 arrays = []
 child_processes = []
 qualified_names = {}  # By name, the last one that `array hold` printed.
@@ -51,7 +53,8 @@ class Array:
         return result
 
     def start_array(self, *settings, drive_count=14):
-        options = [f"--set={setting}" for setting in ("store.flush_age=200ms", *settings)]
+        settings = ("store.flush_age=200ms", f"encryption.key_file={KEY_PATH}", *settings)
+        options = [f"--set={setting}" for setting in settings]
         self.run_cli("cluster", "up", "--base-port", self.base_port, "--drive-count", drive_count, *options)
         return self
 
@@ -155,7 +158,9 @@ class Array:
         return run_binary("array", "restore", "--config", self.config_path, *mode, *options, check=check)
 
     def verify_bucket(self, *options):
-        return run_binary("array", "verify", "--bucket-only", "--config", self.config_path, *options, check=False)
+        result = run_binary("array", "verify", "--bucket-only", "--config", self.config_path, *options, check=False)
+        assert "could verify an earlier hold" not in result.stderr, f"options={options} lacks a qualified hold name"
+        return result
 
     def send_bucket_request(self, method, target, body=b""):
         port = self.get_node("object-store")["s3_port"]

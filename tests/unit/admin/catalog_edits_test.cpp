@@ -1,8 +1,11 @@
-#include "admin/catalog_edits.h"
+#include "catalog/catalog_edits.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
+
+#include "catalog/catalog_size.h"
+#include "catalog/volume_deletion.h"
 
 namespace vdarray {
 namespace {
@@ -13,8 +16,9 @@ constexpr const char* kNqn = "nqn.2014-08.org.nvmexpress:uuid:1b4e28ba-2fa1-11d2
 
 class CatalogEditsTest : public testing::Test {
 protected:
-    StatusCode create(const std::vector<std::string>& names, uint64_t size = kGiB, const std::string& group = "") {
-        return create_volumes(catalog, names, size, group).code();
+    StatusCode create(const std::vector<std::string>& names, uint64_t size = kGiB,
+                      const std::string& volume_group = "") {
+        return create_volumes(catalog, names, size, volume_group).code();
     }
     const Volume& get(const std::string& name) const { return **get_volume(catalog, name); }
     std::vector<ShardId> list_shards() const {
@@ -27,7 +31,7 @@ protected:
     Catalog catalog{.shard_count = 4};
 };
 
-TEST_F(CatalogEditsTest, AlternatesControllersAndDriveGroupsAndKeepsGroupsTogether) {
+TEST_F(CatalogEditsTest, AlternatesControllersAndDriveGroupsAndKeepsVolumeGroupsTogether) {
     create({"a"});
     create({"data", "wal"}, kGiB, "db");
     create({"b", "c", "d", "e"});
@@ -70,7 +74,7 @@ TEST_F(CatalogEditsTest, ARecreatedVolumeHasANewIdAndNoGrants) {
     ASSERT_TRUE(set_grants(catalog, "db", {"a", "a"}, true).ok());
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre(old_id));
     ++catalog.version;
-    ASSERT_TRUE(delete_volume(catalog, old_id).ok());
+    purge_volume(catalog, old_id);
     EXPECT_EQ(create({"a"}), StatusCode::kOk);
     EXPECT_GT(get("a").id, old_id);
     for (const VolumeId id : {old_id, get("a").id})
@@ -214,7 +218,7 @@ TEST_F(CatalogEditsTest, FullCatalogOfVersion3OpensRevokesAndDeletesWithinItsSiz
     EXPECT_THAT(catalog.hosts["host-0"].revoked_volumes, ElementsAre(1000));
     EXPECT_TRUE(get(names.back()).has_revoked_grant);
     ASSERT_EQ(set_grants(catalog, "host-0", names, false), Status());
-    for (VolumeId id = 1; id <= 40; ++id) ASSERT_EQ(delete_volume(catalog, id), Status());
+    for (VolumeId id = 1; id <= 40; ++id) purge_volume(catalog, id);
     EXPECT_LE(encode_catalog(catalog).size(), stored.size());
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "controller/data_path/confirmation_queue.h"
 #include "support/simulation.h"
 #include "support/test_data.h"
@@ -11,7 +13,10 @@ namespace {
 
 // Reports `has_peer_closed`, and delivers no event.
 struct SilentConnection final : Connection {
-    ReceiveState get_receive_state() const override { return {.has_peer_closed = has_peer_closed}; }
+    ReceiveState get_receive_state() const override {
+        ++query_count;
+        return {.has_peer_closed = has_peer_closed};
+    }
     void start(ConnectionHandler& /*handler*/) override {}
     void send_copy(ByteSpan /*bytes*/) override {}
     void send_buffer(Buffer /*buffer*/) override {}
@@ -24,6 +29,7 @@ struct SilentConnection final : Connection {
     Address get_peer_address() const override { return {}; }
 
     bool has_peer_closed = false;
+    mutable size_t query_count = 0;
 };
 
 class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
@@ -33,7 +39,6 @@ protected:
         confirmation_count += piece.is_confirmation;
         if (!piece.is_cancellation && !piece.is_confirmation) pieces.push_back(std::move(piece));
     }
-    void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
     void submit(IoRequest request) {
         router.submit(std::move(request), [this](IoResult result) { results.push_back(std::move(result)); });
@@ -91,13 +96,14 @@ TEST_F(ShardRouterTest, ReadsAgainAsOnePieceWhenAWriteCrossedTheBoundaryBetweenT
     router.complete_piece(PieceId(pieces.at(0).id), {.data = stale_data, .version = {.included_sequence = 6}});
     router.complete_piece(PieceId(pieces.at(1).id),
                           {.data = stale_data, .version = {.included_sequence = 7, .start_crossing_sequence = 7}});
+    simulation.run_for(1us);
     ASSERT_TRUE(results.empty());
     router.set_owner(Epoch{2});
     ASSERT_EQ(pieces.size(), 4);
     EXPECT_EQ(pieces[3].request.length, 2 * kReadPieceSize);
     const Buffer expected_data = make_random_buffer(2 * kReadPieceSize, 2);
     router.complete_piece(PieceId(pieces[3].id), {.data = expected_data, .version = {.included_sequence = 9}});
-    EXPECT_TRUE(std::ranges::equal(results.at(0).data, expected_data));
+    EXPECT_TRUE(std::ranges::equal(join_buffers(results.at(0).get_read_data()), expected_data));
 }
 
 TEST_F(ShardRouterTest, AFailedPieceFailsTheWholeRead) {
@@ -189,15 +195,15 @@ TEST_F(ShardRouterTest, DoesNotRepeatAppliedPiecesAfterAProof) {
     IoRequest write = make_write(1, 0, 3 * kMaxRecordPayload);
     submit(write);
     router.complete_piece(pieces[0].id, {});
-    router.complete_piece(pieces[1].id, {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(pieces[1].id, {.status = IoStatus::kNeedsProof, .proof_id = 7});
     router.complete_piece(pieces[2].id, {});
     ASSERT_EQ(results.at(0).status, IoStatus::kNeedsProof);
 
-    write.writer.proof_token = results[0].proof_token;
+    write.writer.proof_id = results[0].proof_id;
     submit(write);
     ASSERT_EQ(pieces.size(), 4);
     EXPECT_EQ(pieces[3].request.offset, kMaxRecordPayload);
-    EXPECT_EQ(pieces[3].request.writer.proof_token, 7);
+    EXPECT_EQ(pieces[3].request.writer.proof_id, 7);
     router.complete_piece(pieces[3].id, {});
     EXPECT_EQ(results.at(1).status, IoStatus::kOk);
 }
@@ -212,9 +218,9 @@ TEST_F(ShardRouterTest, OneRefusalReturnsTheBacklogOfALimitedAssociation) {
         submit(write);
     }
     ASSERT_EQ(pieces.size(), 1);
-    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     ASSERT_EQ(results.size(), 2);
-    for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
+    for (const IoResult& result : results) EXPECT_EQ(result.proof_id, 7);
 }
 
 TEST_F(ShardRouterTest, OneRefusalReturnsAnUnlimitedBacklogExceptItsProvenWrites) {
@@ -222,14 +228,14 @@ TEST_F(ShardRouterTest, OneRefusalReturnsAnUnlimitedBacklogExceptItsProvenWrites
     uint64_t offset = 0;
     for (const uint64_t token : {0, 0, 0, 7}) {
         IoRequest write = make_write(1, offset += 4 * kMiB, 2 * kMiB);
-        write.writer = {.host = 1, .association = 10, .proof_token = token};
+        write.writer = {.host = 1, .association = 10, .proof_id = token};
         submit(write);
     }
     for (size_t index = 0, count = pieces.size(); index < count; ++index)
-        router.complete_piece(PieceId(pieces[index].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+        router.complete_piece(PieceId(pieces[index].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     EXPECT_EQ(results.size(), 3);
     simulation.run_for(10ms);
-    EXPECT_EQ(pieces.back().request.writer.proof_token, 7);
+    EXPECT_EQ(pieces.back().request.writer.proof_id, 7);
 }
 
 TEST_F(ShardRouterTest, RefusalOfAConditionalWriteReturnsOnlyTheBacklogWithItsCondition) {
@@ -242,9 +248,9 @@ TEST_F(ShardRouterTest, RefusalOfAConditionalWriteReturnsOnlyTheBacklogWithItsCo
         submit(write);
     }
     ASSERT_EQ(pieces.size(), 1);
-    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     ASSERT_EQ(results.size(), 3);
-    for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
+    for (const IoResult& result : results) EXPECT_EQ(result.proof_id, 7);
     answer_pieces_for(1s);
     ASSERT_EQ(pieces.size(), 4);
     EXPECT_EQ(pieces[1].request.writer.expected_refusal_version, 0);
@@ -256,18 +262,18 @@ TEST_F(ShardRouterTest, OnlyAcceptedWritesCountAgainstTheVolumeLimit) {
     constexpr size_t kConnectionCount = 100;
     scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
     router.set_owner(Epoch{1});
-    const auto submit_writes = [this](uint64_t proof_token) {
+    const auto submit_writes = [this](uint64_t proof_id) {
         for (uint64_t connection = 1; connection <= kConnectionCount; ++connection) {
             IoRequest write = make_write(1, connection * kMiB, 8 * kKiB);
             write.connection = connection;
-            write.writer = {.host = 1, .association = connection, .proof_token = proof_token};
+            write.writer = {.host = 1, .association = connection, .proof_id = proof_id};
             submit(write);
         }
     };
     submit_writes(0);
     while (answered_piece_count < pieces.size()) {
         router.complete_piece(PieceId(pieces[answered_piece_count++].id),
-                              {.status = IoStatus::kNeedsProof, .proof_token = 7});
+                              {.status = IoStatus::kNeedsProof, .proof_id = 7});
         simulation.run_for(1ms);
     }
     ASSERT_EQ(results.size(), kConnectionCount);
@@ -290,7 +296,7 @@ TEST_F(ShardRouterTest, ResubmittedCommitPassesTheResubmittedBacklogOfItsConnect
         write.writer = {.host = 1, .association = 10};
         submit(write);
     }
-    router.complete_piece(PieceId(pieces.at(1).id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(PieceId(pieces.at(1).id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
     ASSERT_EQ(results.size(), 1 + writes.size());
     std::ranges::rotate(writes, writes.begin() + 1);  // The started write completes after the waiting ones.
     for (size_t index = 0; index < writes.size(); ++index) {
@@ -336,22 +342,138 @@ TEST_F(ShardRouterTest, StartsNoPieceAfterAnUndeliveredCloseUnlessADisconnectReq
     EXPECT_EQ(results.at(0).status, IoStatus::kOk);
 }
 
-TEST_F(ShardRouterTest, StartsNoWriteWithinAMillisecondOfAnUndeliveredClose) {
-    SilentConnection connection;
-    const auto close_monitor = std::make_shared<CloseMonitor>(connection);
-    const auto submit_write = [&](uint64_t offset) {
+class CloseDetectionTest : public ShardRouterTest {
+protected:
+    void submit_monitored_write(uint64_t offset) {
         IoRequest write = make_write(1, offset, kBlockSize);
+        write.connection = 1;
         write.close_monitor = close_monitor;
         submit(write);
-        simulation.run_for(600us);
-    };
+    }
+
+    // No time passes between a query that finds the connection open, its close, `event`, and a write at 1 MiB.
+    void expect_no_write_after(absl::FunctionRef<void()> event) {
+        router.set_owner(Epoch{1});
+        submit_monitored_write(kMiB);
+        router.complete_piece(PieceId(pieces.at(0).id), {});
+        connection.has_peer_closed = true;
+        event();
+        const size_t expected_count = pieces.size();
+        submit_monitored_write(kMiB);
+        simulation.run_for(1s);
+        EXPECT_EQ(pieces.size(), expected_count);
+    }
+
+    SilentConnection connection;
+    std::shared_ptr<CloseMonitor> close_monitor = std::make_shared<CloseMonitor>(connection);
+};
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingWrite) {
+    expect_no_write_after([this] { submit(make_write(1, kMiB - kSectorSize, 2 * kSectorSize)); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingRead) {
+    expect_no_write_after([this] { submit({IoOperation::kRead, 0, 1, kMiB, kBlockSize}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterALargeDiscard) {
+    expect_no_write_after([this] { submit({IoOperation::kZeroRange, 0, 1, 0, kGiB}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingForwardedPiece) {
+    expect_no_write_after([this] { router.record_forwarded_piece({.request = make_write(1, kMiB, kBlockSize)}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterASnapshotMarker) {
+    expect_no_write_after([this] { submit({IoOperation::kOrderMarker}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterTheMarkerRequestOfARestorePoint) {
+    expect_no_write_after([this] { router.record_marker_request(); });
+}
+
+TEST_F(CloseDetectionTest, ForwardedPieceWhoseEndOverflowsAffectsNoOtherRange) {
     router.set_owner(Epoch{1});
-    submit_write(0);
-    ASSERT_EQ(pieces.size(), 1);
-    connection.has_peer_closed = true;
-    submit_write(kMiB);
-    submit_write(2 * kMiB);
-    EXPECT_EQ(pieces.size(), 1);
+    submit_monitored_write(kMiB);
+    router.record_forwarded_piece({.request = make_write(1, UINT64_MAX - kSectorSize + 1, kBlockSize)});
+    submit_monitored_write(2 * kMiB);
+    EXPECT_EQ(pieces.size(), 2);
+    EXPECT_EQ(connection.query_count, 1);
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAnOverlappingWriteAndAChangeOfWorker) {
+    expect_no_write_after([this] {
+        submit(make_write(1, kMiB, kBlockSize));
+        router.leave_worker();
+        router.join_worker(simulation.get_runtime().executor, scheduler, *this);
+    });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterAChangeOfEpoch) {
+    expect_no_write_after([this] { router.set_owner(Epoch{2}); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterTheCloseEvent) {
+    expect_no_write_after([this] { close_monitor->mark_closed(); });
+}
+
+TEST_F(CloseDetectionTest, StartsNoWriteAfterTheMaximumResultAge) {
+    expect_no_write_after([this] { simulation.run_for(CloseDetector::kMaxResultAge); });
+}
+
+TEST_F(CloseDetectionTest, ForwardsNoWriteAfterAnUndeliveredClose) {
+    router.set_owner(Epoch{uint64_t{1} << 32});
+    expect_no_write_after([] {});
+}
+
+TEST_F(CloseDetectionTest, QueriesTheSocketOnceWhileOtherConnectionsAccessOtherRanges) {
+    router.set_owner(Epoch{1});
+    for (size_t index = 0; index < 100; ++index) {
+        submit_monitored_write(index * kBlockSize);
+        submit(make_write(1, kMiB + index * kBlockSize, kBlockSize));
+        for (const size_t piece_index : {2 * index, 2 * index + 1})
+            router.complete_piece(PieceId(pieces.at(piece_index).id), {});
+    }
+    EXPECT_EQ(connection.query_count, 1);
+}
+
+// The ranges cross regions, the regions share entries of the table, and new monitors reuse addresses.
+TEST(CloseDetectorTest, NeverReportsOpenForARangeThatAnotherConnectionAccessedAfterTheClose) {
+    struct Client {
+        SilentConnection connection;
+        std::shared_ptr<CloseMonitor> monitor;
+        std::vector<std::pair<uint64_t, uint64_t>> ranges_accessed_after_close;
+    };
+    std::array<Client, 4> clients;
+    CloseDetector detector;
+    std::mt19937_64 random(1);
+    size_t conflict_count = 0;
+    for (size_t step = 0; step < 200'000; ++step) {
+        Client& client = clients[random() % clients.size()];
+        if (!client.monitor) client.monitor = std::make_shared<CloseMonitor>(client.connection);
+        clients[random() % clients.size()].connection.has_peer_closed |= random() % 16 == 0;
+        const uint64_t offset = random() % (random() % 4 == 0 ? kMiB : kGiB) / kSectorSize * kSectorSize;
+        const uint64_t length = round_up(1 + random() % kMaxRecordPayload, kSectorSize);
+        IoRequest write{IoOperation::kWrite, 0, 1, offset, length};
+        write.close_monitor = client.monitor;
+        const bool has_conflict = std::ranges::any_of(client.ranges_accessed_after_close, [&](const auto& range) {
+            return range.first < offset + length && offset < range.second;
+        });
+        conflict_count += has_conflict;
+        if (detector.get_connection_state(RoutedRequest(write, {}, {}), {}) != CloseMonitor::State::kOpen) {
+            client.monitor.reset();
+            client.connection.has_peer_closed = false;
+            client.ranges_accessed_after_close.clear();
+            continue;
+        }
+        ASSERT_FALSE(has_conflict) << "step=" << step;
+        detector.record_access(write);
+        for (Client& other : clients) {
+            if (&other != &client && other.connection.has_peer_closed)
+                other.ranges_accessed_after_close.emplace_back(offset, offset + length);
+        }
+    }
+    EXPECT_GT(conflict_count, 1000);
 }
 
 TEST_F(ShardRouterTest, CancelsAWriteThatArrivesAfterTheCancellationOfItsConnection) {

@@ -6,6 +6,8 @@
 #include <random>
 #include <set>
 
+#include "support/test_data.h"
+
 namespace vdarray {
 namespace {
 
@@ -17,7 +19,7 @@ constexpr uint64_t kVolumeSize = kPieceCount * kReadPieceSize;
 class SplitReadTest : public testing::Test {
 protected:
     void apply_write(uint64_t offset, uint64_t length, VolumeId volume = kVolume) {
-        RecordHeader header{.offset = offset, .length = length, .volume = volume};
+        RecordHeader header{.offset = offset, .length = length, .branch = BranchId{volume}};
         header.sequence = table.get_last_sequence() + 1;
         table.add_record(header);
         if (volume != kVolume) return;
@@ -79,7 +81,7 @@ TEST_F(SplitReadTest, RereadsOnlyThePiecesAroundACrossingWrite) {
     EXPECT_EQ(read.get_round_ranges()[0].length, 2 * kReadPieceSize);
     serve_range(read, 0);
     ASSERT_FALSE(read.plan_next_round());
-    EXPECT_EQ(count_torn_writes(0, read.take_data()), 0);
+    EXPECT_EQ(count_torn_writes(0, join_buffers(read.take_pieces())), 0);
 }
 
 TEST_F(SplitReadTest, DetectsACrossingWriteThatTheTableHasEvicted) {
@@ -117,7 +119,7 @@ TEST_F(SplitReadTest, RandomWritesAndTakeoversTearNothingAndTheRoundsAreBounded)
             }
         }
         max_round_count = std::max(max_round_count, round_count);
-        ASSERT_EQ(count_torn_writes(offset, read.take_data()), 0) << "iteration " << iteration;
+        ASSERT_EQ(count_torn_writes(offset, join_buffers(read.take_pieces())), 0) << "iteration " << iteration;
     }
     EXPECT_GE(max_round_count, 4);
 }

@@ -1,0 +1,89 @@
+#include "controller/data_path/shard_datasets.h"
+
+#include <algorithm>
+
+#include "store/manifest.h"
+#include "store/version_tree.h"
+
+namespace vdarray {
+namespace {
+
+std::set<FamilyId> list_families(const Catalog& catalog, ShardId shard) {
+    std::set<FamilyId> families;
+    const auto add_volume = [&](const Volume& volume) {
+        if (volume.shard == shard) families.insert(catalog.version_tree->get_family(volume.get_dataset().branch));
+    };
+    for (const auto& [id, volume] : catalog.volumes) add_volume(volume);
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) add_volume(deleted.volume);
+    return families;
+}
+
+std::vector<VolumeDataset> list_datasets(const VersionTree& tree, const std::set<FamilyId>& families) {
+    std::vector<VolumeDataset> datasets;
+    for (const FamilyId family : families) {
+        const DatasetRange range = tree.get_family_datasets(family);
+        for (const OwnedDataset& owned : tree.get_datasets().subspan(range.begin, range.get_count()))
+            datasets.push_back(owned.dataset);
+    }
+    return datasets;
+}
+
+}  // namespace
+
+ShardDatasets::ShardDatasets(const Root& root, const Catalog& catalog)
+    : shard_(root.shard), retained_(root.checkpoint.retained_snapshots) {
+    const Generation flushed_generation = get_checkpoint_generation(root.checkpoint);
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (!snapshot.is_pending() && snapshot.generation > flushed_generation)
+            unmarked_generations_.insert(snapshot.generation);
+    }
+    const std::optional<RetainedHeads>& heads = root.checkpoint.retained_heads;
+    const VersionTree& tree = *catalog.version_tree;
+    for (const VolumeDataset dataset : list_datasets(tree, list_families(catalog, shard_))) {
+        if (dataset.is_head() && heads && heads->is_head_omitted(dataset.branch)) damaged_heads_.insert(dataset.branch);
+    }
+    if (damaged_heads_.empty()) return;
+    // The undo snapshot of a lost rollback has the blocks of the head that it replaced.
+    for (const VolumeDataset snapshot : retained_.list_snapshots()) {
+        if (tree.find_dataset(snapshot) == nullptr) damaged_heads_.erase(snapshot.branch);
+    }
+}
+
+const std::vector<VolumeDataset>& ShardDatasets::list_damaged_datasets(const Catalog& catalog) const {
+    if (std::exchange(listed_tree_, catalog.version_tree).lock() != catalog.version_tree) {
+        damaged_datasets_ = list_datasets(*catalog.version_tree, list_families(catalog, shard_));
+        std::erase_if(damaged_datasets_, [this](VolumeDataset dataset) { return !is_dataset_damaged(dataset); });
+    }
+    return damaged_datasets_;
+}
+
+void ShardDatasets::describe_checkpoint(Checkpoint& checkpoint, const Catalog& catalog, size_t max_size) {
+    const VersionTree& tree = *catalog.version_tree;
+    if (std::exchange(families_catalog_version_, catalog.version) != catalog.version)
+        families_ = list_families(catalog, shard_);
+    // An earlier owner can have had a later catalog.
+    std::vector<VolumeDataset> snapshots = retained_.list_snapshots();
+    std::erase_if(snapshots, [&](VolumeDataset dataset) { return tree.can_resolve_dataset(dataset); });
+    RetainedHeads heads{.branch_limit = catalog.branches.next_branch_id};
+    for (const VolumeDataset dataset : list_datasets(tree, families_)) {
+        if (is_dataset_damaged(dataset)) continue;
+        if (!dataset.is_head()) snapshots.push_back(dataset);
+        if (dataset.is_head() && dataset.branch >= kFirstDerivedBranchId)
+            heads.derived_branches.push_back(dataset.branch);
+    }
+    std::ranges::sort(heads.derived_branches);
+    for (const FamilyId family : families_) {
+        const BranchId branch = get_first_branch(family);
+        if (tree.find_dataset({branch}) == nullptr || damaged_heads_.contains(branch))
+            heads.omitted_first_branches.push_back(branch);
+    }
+    if (const size_t size = encode(heads).size(); size <= max_size / 2) {
+        checkpoint.retained_heads = std::move(heads);
+        max_size -= size;
+    }
+    const Generation limit = std::min(get_checkpoint_generation(checkpoint) + 1, catalog.branches.next_generation);
+    retained_ = RetainedSnapshots::make(snapshots, std::max(limit, retained_.generation_limit), max_size);
+    checkpoint.retained_snapshots = retained_;
+}
+
+}  // namespace vdarray
