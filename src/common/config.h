@@ -72,6 +72,7 @@ struct Config {
     struct Controller {
         uint32_t worker_count = 4;
         std::optional<uint32_t> network_thread_count;  // Per worker. See journal/network-threads.md.
+        std::optional<uint32_t> append_thread_count;   // Per set of workers. See journal/shared-log-stream.md.
         // Halves the log messages and the workers' capacity while both controllers are up, and keeps both when one
         // fails. See journal/write-path-speed.md.
         bool reserve_failover_workers = true;

@@ -36,6 +36,7 @@ struct Topology {
     std::vector<LogLocation> logs;        // By shard id.
     // By drive: the last DriveHeartbeat::Reply::device_id that a leader has received. Absent entries are 0.
     std::vector<uint64_t> device_ids;
+    bool has_shared_log_streams = false;  // The leader's workers merge their batches. See log/log_stream.h.
 
     uint64_t get_device_id(size_t drive) const { return drive < device_ids.size() ? device_ids[drive] : 0; }
     size_t get_drive_group_count() const { return drives.size() / kDriveGroupSize; }
@@ -48,7 +49,7 @@ struct Topology {
         return is_expanded ? choose_log_drive_group(shard, get_drive_group_count()) : get_log_drive_group(shard);
     }
 
-    VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs, kSinceVersion4, device_ids)
+    VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs, kSinceVersion4, device_ids, has_shared_log_streams)
 };
 
 // The topology of an array that was created on the first `drive_group_count` drive groups of `config`. The logs of
