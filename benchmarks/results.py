@@ -1,12 +1,16 @@
 """The printed results: one line per measurement, with a name, the values of COLUMNS, and then NAME=VALUE pairs."""
 
+import collections
+import statistics
 from dataclasses import dataclass, field
 
 from bench_session import Json
+from cpu_usage import remove_index
 
 COLUMNS = "offered achieved p50 p99 p99.9 max second volume delay cpu wa absorbed trend stolen".split()
 HEADER = " ".join(["scenario", *COLUMNS])
 MISSING_VALUE = "-"
+MIN_BUSY_SHARE = 0.02
 
 
 @dataclass
@@ -65,6 +69,18 @@ def get_thread_figures(phase: Json) -> Json:
     return {role: f"{cpus['user']:.2f}+{cpus['system']:.2f}" for role, cpus in roles if sum(cpus.values()) >= 0.02}
 
 
+def get_busy_figures(phase: Json) -> Json:
+    """Returns ROLE:COUNTxMEAN/MAX for each thread role, in percent. Threads below MIN_BUSY_SHARE are omitted."""
+    roles = collections.defaultdict(list)
+    for thread, share in phase["busy_shares"].items():
+        if share >= MIN_BUSY_SHARE:
+            roles[remove_index(thread.rpartition("/")[2]), thread.partition("/")[0]].append(100 * share)
+    figures = [
+        f"{role}:{len(shares)}x{statistics.mean(shares):.0f}/{max(shares):.0f}" for (role, _), shares in roles.items()
+    ]
+    return {"busy": figures} if figures else {}
+
+
 def get_timeline_figures(phase: Json) -> Json:
     def convert_to_ms(microseconds: int) -> float:
         return round(microseconds / 1000, 1 if microseconds < 10_000 else None)
@@ -87,6 +103,7 @@ def format_result(result: Result, has_timeline: bool = False, has_threads: bool 
     values, figures = [], result.figures
     if result.phase:
         values, figures = get_column_values(result.phase), get_exceptional_figures(result.phase) | figures
+        figures |= get_busy_figures(result.phase)
         if has_threads:
             figures |= get_thread_figures(result.phase)
         if has_timeline:

@@ -3,6 +3,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "admin/node_log.h"
+#include "io/busy_meter.h"
 
 namespace vdarray {
 namespace {
@@ -19,6 +20,15 @@ std::string format_metrics(const Metrics& metrics, bool has_token) {
     return prometheus::TextSerializer().Serialize(families);
 }
 
+void collect_busy_times(Metrics& metrics) {
+    for (const auto& [name, busy_time] : BusyMeter::get_busy_times()) {
+        metrics
+            .get_counter("thread_busy_seconds_total", "Time that a thread has worked, without idle polling.",
+                         {{"thread", name}})
+            .Increment(busy_time / 1.0s);
+    }
+}
+
 }  // namespace
 
 void add_node_routes(HttpServer& server, Metrics& metrics, std::function<void(Metrics&, bool)> collect_extra) {
@@ -26,6 +36,7 @@ void add_node_routes(HttpServer& server, Metrics& metrics, std::function<void(Me
     metrics.get_gauge("start_time_seconds", "Unix time at which the node started.").SetToCurrentTime();
     server.add_public_document("/metrics", "text/plain; version=0.0.4", [&metrics, collect_extra](bool has_token) {
         Metrics extra_metrics;
+        collect_busy_times(extra_metrics);
         if (collect_extra) collect_extra(extra_metrics, has_token);
         return format_metrics(metrics, has_token) + format_metrics(extra_metrics, has_token);
     });

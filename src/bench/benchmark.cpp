@@ -91,7 +91,10 @@ Result<Json> Benchmark::run_phase(LoadPhase phase, const VolumeFilter& active_vo
     for (const Result<PhaseStatistics>& part : *parts) statistics.merge(*part);
     const uint64_t answered_count =
         statistics.read_latency.get_count() + statistics.write_latency.get_count() - statistics.unsent_count;
-    result.server_usage = describe_server_usage(before, sample_servers(admin_, options_.directory), answered_count);
+    const Duration elapsed_time = SteadyClock::now() - start;
+    const ServerSample after = sample_servers(admin_, options_.directory);
+    result.server_usage = describe_server_usage(before, after, answered_count);
+    result.busy_shares = describe_busy_shares(before, after, elapsed_time);
     return describe_phase(result, options_.workload);
 }
 

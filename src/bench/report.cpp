@@ -169,6 +169,7 @@ Json describe_phase(const PhaseResult& result, const Workload& workload) {
             {"last_stall_end_seconds", statistics.last_stall_end / 1.0s},
             {"database", workload.is_database ? describe_database_streams(result) : Json()},
             {"server", result.server_usage},
+            {"busy_shares", result.busy_shares},
             {"unflushed_bytes_per_second", compute_trend(result.unflushed_bytes)},
             {"timeline", describe_timeline(result)}};
 }

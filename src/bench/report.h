@@ -14,6 +14,7 @@ struct PhaseResult {
     std::map<size_t, uint64_t> unflushed_bytes;  // At the end of each second in which the array reported it.
     std::map<size_t, double> stolen_cpus;        // During each second.
     Json server_usage;
+    Json busy_shares;
 };
 
 Json describe_workload(const Workload& workload);

@@ -1,10 +1,12 @@
 #include "bench/server_usage.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include "common/files.h"
+#include "io/busy_meter.h"
 #include "local/process.h"
 
 namespace vdarray {
@@ -18,6 +20,19 @@ std::map<std::string, double> parse_metrics(const std::string& text) {
         metrics[std::string(line.substr(0, line.find_first_of("{ ")))] += value;
     }
     return metrics;
+}
+
+// Returns the series of a family that has one label, by that label's value.
+std::map<std::string, double> parse_family(const std::string& text, const std::string& name) {
+    std::map<std::string, double> series;
+    const std::string prefix = "vdarray_" + name + "{";
+    for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+        double value = 0;
+        if (!absl::StartsWith(line, prefix) || !absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
+        const std::pair<std::string, std::string> parts = absl::StrSplit(line, '"');
+        series[parts.second] = value;
+    }
+    return series;
 }
 
 double get_counter_increase(const ServerSample& before, const ServerSample& after, const std::string& name) {
@@ -60,13 +75,21 @@ ServerSample sample_servers(const AdminClient& admin, const std::string& directo
             if (cpu_seconds) sample.processes[node.process.pid] = {node.role, *cpu_seconds};
         }
     }
+    for (const auto& [name, busy_time] : BusyMeter::get_busy_times()) {
+        sample.busy_seconds["bench/bench/" + name] = busy_time / 1.0s;
+    }
     const Result<Json> status = admin.get_status();
     if (!status.ok()) return sample;
-    for (const char* kind : {"controllers", "drives"}) {
-        for (const Json& node : status->at(kind)) {
+    for (const std::string role : {"controller", "drive"}) {
+        for (const Json& node : status->at(role + "s")) {
             if (node.at("state") == "down") continue;
             const Result<std::string> text = admin.fetch_text(node.at("admin_url").get<std::string>() + "/metrics");
-            if (text.ok()) sample.nodes[node.at("name")] = parse_metrics(*text);
+            if (!text.ok()) continue;
+            const std::string name = node.at("name");
+            sample.nodes[name] = parse_metrics(*text);
+            for (const auto& [thread, seconds] : parse_family(*text, "thread_busy_seconds_total")) {
+                sample.busy_seconds[fmt::format("{}/{}/{}", role, name, thread)] = seconds;
+            }
         }
     }
     return sample;
@@ -92,6 +115,16 @@ Json describe_server_usage(const ServerSample& before, const ServerSample& after
         {"write_amplification", compute_ratio(get_increase("store_segment_bytes_total"), written_bytes)},
         {"overwrite_share", compute_ratio(get_increase("store_absorbed_bytes_total"), written_bytes)},
         {"object_requests_per_gb", compute_ratio(get_increase("object_store_requests_total"), written_bytes / 1e9)}};
+}
+
+Json describe_busy_shares(const ServerSample& before, const ServerSample& after, Duration duration) {
+    Json shares = Json::object();
+    for (const auto& [thread, seconds] : after.busy_seconds) {
+        const auto initial = before.busy_seconds.find(thread);
+        if (initial == before.busy_seconds.end() || seconds < initial->second) continue;
+        shares[thread] = compute_ratio(seconds - initial->second, duration / 1.0s);
+    }
+    return shares;
 }
 
 }  // namespace vdarray

@@ -23,6 +23,7 @@ struct StealSample {
 struct ServerSample {
     std::map<int, ProcessUsage> processes;                       // By pid. Empty for a remote array.
     std::map<std::string, std::map<std::string, double>> nodes;  // Metrics by node and name, summed over labels.
+    std::map<std::string, double> busy_seconds;  // By ROLE/NODE/THREAD. Includes the threads of this process.
     StealSample steal;
 };
 
@@ -34,5 +35,7 @@ double compute_stolen_cpus(const StealSample& before, const StealSample& after);
 ServerSample sample_servers(const AdminClient& admin, const std::string& directory);
 // A figure that the samples do not determine is null.
 Json describe_server_usage(const ServerSample& before, const ServerSample& after, uint64_t request_count);
+// Returns the share of `duration` for which each thread of both samples was busy.
+Json describe_busy_shares(const ServerSample& before, const ServerSample& after, Duration duration);
 
 }  // namespace vdarray

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "common/units.h"
+#include "io/busy_meter.h"
 
 namespace vdarray {
 
@@ -31,6 +32,7 @@ void configure_current_thread(const std::string& name, const std::vector<int>& c
     constexpr size_t kMaxThreadNameLength = 15;
     ::pthread_setname_np(::pthread_self(), name.substr(0, kMaxThreadNameLength).c_str());
     pin_current_thread(cpus, "thread " + name);
+    BusyMeter::register_current_thread(name);
 }
 
 void request_short_time_slice() {

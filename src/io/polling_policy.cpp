@@ -3,6 +3,8 @@
 #include <emmintrin.h>
 #include <sched.h>
 
+#include "io/busy_meter.h"
+
 namespace vdarray {
 namespace {
 
@@ -39,13 +41,17 @@ void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
         last_event_time_ = start_time;
         ++busy_iteration_count_;
     }
-    was_last_iteration_busy_ = has_event && is_polling();
+    const bool follows_work = std::exchange(was_last_iteration_busy_, has_event && is_polling());
+    BusyMeter* const meter = BusyMeter::find_current();
+    if (meter != nullptr) meter->set_polling(is_polling());
+    if (meter != nullptr && was_last_iteration_busy_) meter->add_work(start_time);
     if (has_event || !is_polling()) return;
     if (options_.yield_when_idle) {
         ::sched_yield();
     } else {
         for (int count = 0; count < kPausesPerIdlePoll; ++count) _mm_pause();
     }
+    if (meter != nullptr) meter->finish_idle_poll(start_time, follows_work);
 }
 
 }  // namespace vdarray
