@@ -3,6 +3,7 @@
 #include <isa-l/crc.h>
 
 #include "common/types.h"
+#include "common/vector_state.h"
 
 namespace vdarray {
 
@@ -13,7 +14,9 @@ inline uint32_t compute_crc32c(ByteSpan bytes, uint32_t previous = 0) {
     if (!bytes.empty()) static_cast<void>(*static_cast<const volatile uint8_t*>(&bytes.back()));
     return previous;
 #else
-    return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~previous);
+    const uint32_t crc = crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~previous);
+    clear_upper_vector_state();
+    return ~crc;
 #endif
 }
 

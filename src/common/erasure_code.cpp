@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "common/assert.h"
+#include "common/vector_state.h"
 
 namespace vdarray {
 
@@ -58,6 +59,7 @@ void ErasureCode::compute_pieces(std::span<const Piece> inputs, std::span<const 
         std::memcpy(&rows[index * row_size], &tables_[input_mask][outputs[index].index * row_size], row_size);
     }
     ec_encode_data(length, data_count_, outputs.size(), rows.data(), sources.data(), destinations.data());
+    clear_upper_vector_state();
 }
 
 const ErasureCode& get_fragment_code() {
