@@ -82,7 +82,7 @@ private:
             if (random_.generate_fraction() * kMaxLiveFraction > live_fraction) continue;
             return {index,
                     static_cast<uint32_t>(random_.generate_below(kStripSize / kBlockChunkSize) * kBlockChunkSize),
-                    kBlockSize, static_cast<uint8_t>(random_.generate_below(kDataStripCount))};
+                    kBlockSize, static_cast<uint8_t>(random_.generate_below(kNarrowDataStripCount))};
         }
     }
 
@@ -94,7 +94,7 @@ private:
             const uint32_t omitted_count = (1 - map_fraction_) * get_segment_block_capacity(kStripSize) *
                                            std::lerp(kMinLiveFraction, kMaxLiveFraction, 1.0 * number / segment_count);
             segments[number] = {
-                {.number = number}, kDataStripCount * kStripSize, omitted_count * kBlockChunkSize, omitted_count};
+                {.number = number}, kNarrowDataStripCount * kStripSize, omitted_count * kBlockChunkSize, omitted_count};
         }
         const KeyRing no_keys;
         BlockCipher cipher(no_keys, random_);

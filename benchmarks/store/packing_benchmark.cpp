@@ -29,7 +29,7 @@ double measure_microseconds_per_block(auto process_block) {
 
 struct OpenSegment {
     void append_block(ByteSpan block) {
-        data.append_bytes(block_count / 4 % kDataStripCount, block);
+        data.append_bytes(block_count / 4 % kNarrowDataStripCount, block);
         if (++block_count % kBlocksPerSegment != 0) return;
         uploads.push_back(std::exchange(data, SegmentData(kMiB)).finish_strips({}));
         if (uploads.size() > 5) uploads.pop_front();

@@ -40,8 +40,8 @@ Task<> PayloadFreeStorage::wait_for_object_store(size_t size, size_t request_cou
 Task<> PayloadFreeStorage::write_segment(ShardAddress shard, SegmentId id, SegmentData data) {
     const size_t strip_size = std::ranges::max(data.get_sizes());
     Segment& segment = segments_[{shard.shard, id}];
-    segment = {.size = kDataStripCount * strip_size, .file_begin = file_size_};
-    for (size_t index = 0; index < kDataStripCount; ++index) {
+    segment = {.size = kNarrowDataStripCount * strip_size, .file_begin = file_size_};
+    for (size_t index = 0; index < kNarrowDataStripCount; ++index) {
         segment.map_extents[index] = store_map_extents(data.get_strip(index));
     }
     segment.file_end = file_size_;

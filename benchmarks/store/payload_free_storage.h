@@ -39,7 +39,7 @@ private:
         uint64_t size = 0;
         uint64_t file_begin = 0;
         uint64_t file_end = 0;
-        std::array<std::map<uint32_t, MapExtent>, kDataStripCount> map_extents;  // By offset in the strip.
+        std::array<std::map<uint32_t, MapExtent>, kNarrowDataStripCount> map_extents;  // By offset in the strip.
     };
 
     std::map<uint32_t, MapExtent> store_map_extents(ByteSpan strip);

@@ -13,7 +13,7 @@ constexpr size_t kShardCount = 32;
 constexpr size_t kVolumeCount = 400;
 constexpr double kVolumeSizeExponent = -0.8;
 constexpr uint64_t kStripSize = 1 * kMiB;
-constexpr uint64_t kCapacity = 3 * kGiB * kDataStripCount;
+constexpr uint64_t kCapacity = 3 * kGiB * kNarrowDataStripCount;
 constexpr Duration kTick = 1ms;
 constexpr size_t kTicksPerHeartbeat = 100;
 

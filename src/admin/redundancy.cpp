@@ -140,10 +140,10 @@ Status check_local_disks_suffice(const ArrayStatus& status) {
     for (size_t index = 0; index < status.drives.size(); ++index) {
         const DriveStatus& drive = status.drives[index];
         if (drive.is_responding && drive.report.local_disk.is_complete) continue;
-        if (++incomplete_counts[index / kDriveGroupSize] <= kDriveGroupSize - kDataStripCount) continue;
+        if (++incomplete_counts[index / kDriveGroupSize] <= kDriveGroupSize - kNarrowDataStripCount) continue;
         return make_error(StatusCode::kFailedPrecondition,
                           "more than {} drives of drive group {} lack valid strips or live sets, or are down",
-                          kDriveGroupSize - kDataStripCount, index / kDriveGroupSize);
+                          kDriveGroupSize - kNarrowDataStripCount, index / kDriveGroupSize);
     }
     for (const ShardStatus& shard : status.shards) {
         if (shard.owner && !shard.redundancy.is_pending) continue;

@@ -103,7 +103,11 @@ struct Config {
     } drive;
 
     struct Store {
-        uint64_t strip_size = 8 * kMiB;
+        static const uint64_t kDefaultStripSize;
+        static const uint32_t kDefaultSegmentWidth;
+
+        uint64_t strip_size = kDefaultStripSize;
+        uint32_t segment_width = kDefaultSegmentWidth;
         Duration flush_age = 5s;
         uint64_t collection_step_size = 8 * kGiB;
     } store;
@@ -185,7 +189,7 @@ struct Config {
 
     size_t get_drive_group_count() const { return drives.size() / kDriveGroupSize; }
     // The bytes of data that one drive group holds, without parity.
-    uint64_t get_drive_group_capacity() const { return drive.data_capacity * kDataStripCount; }
+    uint64_t get_drive_group_capacity() const { return drive.data_capacity * kNarrowDataStripCount; }
 };
 
 // Calls `visitor` with each controller, then each drive.

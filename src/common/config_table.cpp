@@ -30,6 +30,9 @@ std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<Config
 
 }  // namespace
 
+const uint64_t Config::Store::kDefaultStripSize = 8 * kMiB;
+const uint32_t Config::Store::kDefaultSegmentWidth = kNarrowSegmentWidth;
+
 std::vector<ConfigKey> bind_keys(Config& config) {
     return {
         bind_text("array.name", config.array.name, "Name of the array, and part of its NVMe subsystem NQN."),
@@ -92,6 +95,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
 
         bind_size("store.strip_size", config.store.strip_size, 64 * kKiB, 64 * kMiB,
                   "Largest strip, and so the largest object."),
+        bind_number("store.segment_width", config.store.segment_width, kNarrowSegmentWidth, kWideSegmentWidth,
+                    "Strips of a new segment, 2 of which are parity: 7 on one drive group, or 14 on a pair of them."),
         bind_size("store.collection_step_size", config.store.collection_step_size, 4 * kKiB, kTiB,
                   "Data that garbage collection moves between two checkpoints of its progress. At least a segment."),
         bind_duration("store.flush_age", config.store.flush_age, 10ms, 24h,

@@ -157,6 +157,10 @@ Status validate_config(const Config& config) {
                             "array.failure_timeout {} must be at least twice array.heartbeat_interval {}",
                             format_duration(config.array.failure_timeout),
                             format_duration(config.array.heartbeat_interval)));
+    const uint32_t width = config.store.segment_width;
+    RETURN_IF_ERROR(require(width == kNarrowSegmentWidth || width == kWideSegmentWidth,
+                            "store.segment_width is {}; it must be {} or {}", width, kNarrowSegmentWidth,
+                            kWideSegmentWidth));
     RETURN_IF_ERROR(validate_nodes(config));
     RETURN_IF_ERROR(validate_log_size(config));
     const std::string& slow_drive = config.injection.slow_drive;

@@ -48,7 +48,14 @@ constexpr size_t kDriveGroupSize =
 constexpr size_t kDataFragmentCount = 2;
 constexpr size_t kWriteQuorum = 4;
 constexpr size_t kFenceQuorum = 5;
-constexpr size_t kDataStripCount = 5;
+// A segment's width is its number of strips. A narrow one spans a drive group, and a wide one a pair of them.
+constexpr size_t kNarrowSegmentWidth = kDriveGroupSize;
+constexpr size_t kWideSegmentWidth = 2 * kDriveGroupSize;
+constexpr size_t kParityStripCount = 2;
+constexpr size_t kNarrowDataStripCount = kNarrowSegmentWidth - kParityStripCount;
+constexpr size_t kWideDataStripCount = kWideSegmentWidth - kParityStripCount;
+// Drive groups 0 and 1 are a pair, as are 2 and 3, and so on. The result can exceed the array's last drive group.
+constexpr size_t get_paired_drive_group(size_t drive_group) { return drive_group ^ 1; }
 
 // The version of every stored format that this release writes. It reads all earlier ones.
 constexpr uint8_t kFormatVersion = 4;
@@ -104,19 +111,26 @@ struct Epoch {
 
 constexpr size_t kMaxDriveGroupCount = 256;
 
-// Names a segment within its shard, and the drive group that holds it. Ids ascend in the order of their allocation.
+// Names a segment within its shard, and the drive groups that hold it. Ids ascend in the order of their allocation.
 struct SegmentId {
     static constexpr uint64_t kDriveGroupFlag = uint64_t{1} << 63;
+    static constexpr uint64_t kWideFlag = kMaxDriveGroupCount / 2;
 
     Epoch epoch;
-    // kDriveGroupFlag, a counter (55 bits) that starts at 0 in each epoch, and the drive group (8 bits). In an id that
-    // format version 1 allocated, the counter alone.
+    // kDriveGroupFlag, a counter (55 bits) that starts at 0 in each epoch, kWideFlag, and the first drive group (7
+    // bits). In an id that format version 1 allocated, the counter alone.
     uint64_t number = 0;
 
-    static constexpr SegmentId make(Epoch epoch, uint64_t counter, size_t drive_group) {
-        return {epoch, kDriveGroupFlag | (counter * kMaxDriveGroupCount + drive_group)};
+    static constexpr SegmentId make(Epoch epoch, uint64_t counter, size_t drive_group,
+                                    size_t width = kNarrowSegmentWidth) {
+        const uint64_t flags = kDriveGroupFlag | (width == kWideSegmentWidth ? kWideFlag : 0);
+        return {epoch, flags | (counter * kMaxDriveGroupCount + drive_group)};
     }
     constexpr bool has_drive_group() const { return (number & kDriveGroupFlag) != 0; }
+    constexpr bool is_wide() const { return has_drive_group() && (number & kWideFlag) != 0; }
+    constexpr size_t get_width() const { return is_wide() ? kWideSegmentWidth : kNarrowSegmentWidth; }
+    constexpr size_t get_data_strip_count() const { return get_width() - kParityStripCount; }
+    constexpr size_t get_drive_group_count() const { return get_width() / kDriveGroupSize; }
     constexpr uint64_t get_counter() const {
         return has_drive_group() ? (number & ~kDriveGroupFlag) / kMaxDriveGroupCount : number;
     }
@@ -128,8 +142,10 @@ struct SegmentId {
     VDARRAY_FIELDS(epoch, number)
 };
 
-// `original_drive_group_count` is the number of drive groups that the array was created with.
+// Returns the first drive group of `segment`. `original_drive_group_count` is the number that the array was created
+// with.
 constexpr size_t get_segment_drive_group(ShardId shard, SegmentId segment, size_t original_drive_group_count) {
+    if (segment.is_wide()) return segment.number % SegmentId::kWideFlag / 2 * 2;
     return segment.has_drive_group() ? segment.number % kMaxDriveGroupCount
                                      : get_shard_drive_group(shard, original_drive_group_count);
 }

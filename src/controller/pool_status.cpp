@@ -15,7 +15,7 @@ DriveGroupCapacity get_drive_group_capacity(const Config& config, std::span<cons
     // No drive has answered since this controller started, or the drive group has not been formatted.
     if (capacities.empty())
         return {stored_bytes == 0 ? 0 : std::max(stored_bytes, config.get_drive_group_capacity()), false};
-    return {kDataStripCount * std::ranges::min(capacities), responding_count >= kDataStripCount};
+    return {kNarrowDataStripCount * std::ranges::min(capacities), responding_count >= kNarrowDataStripCount};
 }
 
 }  // namespace
@@ -45,7 +45,7 @@ bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& 
     constexpr double kMaxStoredFraction = 1.1;  // Backpressure stops writes below this.
     for (size_t index = 0; index < drives.size(); ++index) {
         const size_t drive_group = index / kDriveGroupSize;
-        const bool exceeds_smallest_drive = kDataStripCount * drives[index].report.local_disk.capacity_bytes >
+        const bool exceeds_smallest_drive = kNarrowDataStripCount * drives[index].report.local_disk.capacity_bytes >
                                             pool.drive_groups[drive_group].capacity_bytes;
         if (exceeds_smallest_drive && get_stored_fraction(pool, drive_group) > kMaxStoredFraction) return true;
     }

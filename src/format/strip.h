@@ -16,7 +16,7 @@ void write_strip_trailer(MutableByteSpan strip, const StripKey& key, uint32_t pa
 // True if `strip` is complete, undamaged and was written for `key`.
 bool is_valid_strip(ByteSpan strip, const StripKey& key);
 
-// Indexed by strip index: kDataStripCount data strips, then the parity strips.
+// Indexed by strip index: kNarrowDataStripCount data strips, then the parity strips.
 using SegmentKeys = std::array<StripKey, kDriveGroupSize>;
 
 SegmentKeys get_segment_keys(ArrayId array_id, size_t drive_group, ShardId shard, SegmentId segment);

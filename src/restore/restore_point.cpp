@@ -232,7 +232,7 @@ private:
         const std::pair key(address_.shard, segment.id);
         const bool reads_data = context_.options.reads_data && !context_.verified_segments.contains(key);
         const Result<std::vector<ArrayId>> array_ids =
-            co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, reads_data);
+            co_await segments_.find_strips(segment.id, segment.stored_bytes / kNarrowDataStripCount, reads_data);
         CO_RETURN_IF_ERROR(array_ids.status());
         result_.array_ids.insert(array_ids->begin(), array_ids->end());
         if (array_ids->size() < kDriveGroupSize) {
@@ -252,7 +252,7 @@ private:
             if (missing == missing_strip_counts_.end()) continue;
             result_.missing_strip_count += missing->second;
             context_.damage.emplace(address_.shard, segment.id, missing->second);
-            (kDriveGroupSize - missing->second < kDataStripCount ? lost_segments : degraded_segments)
+            (kDriveGroupSize - missing->second < kNarrowDataStripCount ? lost_segments : degraded_segments)
                 .insert(segment.id);
         }
         if (context_.options.finds_degraded_volumes && !degraded_segments.empty()) {

@@ -6,7 +6,7 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxFaultyDriveCount = kDriveGroupSize - kDataStripCount;
+constexpr size_t kMaxFaultyDriveCount = kDriveGroupSize - kNarrowDataStripCount;
 constexpr size_t kMajorityCount = kDriveGroupSize / 2 + 1;
 constexpr Duration kPeakLifetime = 4s;
 constexpr Duration kMaxPeak = 1s;  // Otherwise three paused drives would extend their own deadline without limit.

@@ -129,7 +129,7 @@ LiveSetReport LiveSetSender::get_report() const {
     for (const auto& [segment, lost_count] : lost_counts) {
         report.incomplete_segments.push_back(segment);
         const size_t unavailable_count = lost_count + silent_counts[options_.shard.get_drive_group(segment)];
-        if (unavailable_count > kDriveGroupSize - kDataStripCount) report.unreadable_segments.insert(segment);
+        if (unavailable_count > kDriveGroupSize - kNarrowDataStripCount) report.unreadable_segments.insert(segment);
     }
     return report;
 }

@@ -14,7 +14,7 @@ std::optional<Buffer> ParityDecoder::add_piece(size_t strip_index, Buffer bytes,
     const uint32_t new_piece_bit = 1U << pieces_.size();
     pieces_.push_back({strip_index, std::move(bytes)});
     for (uint32_t piece_mask = new_piece_bit; piece_mask < 2 * new_piece_bit; ++piece_mask) {
-        if (std::popcount(piece_mask) != kDataStripCount || !has_distinct_strips(piece_mask)) continue;
+        if (std::popcount(piece_mask) != kNarrowDataStripCount || !has_distinct_strips(piece_mask)) continue;
         Buffer candidate = compute_piece(piece_mask, target_index_);
         if (!is_valid(candidate)) continue;
         find_damaged_strips(piece_mask);
@@ -32,7 +32,7 @@ bool ParityDecoder::has_distinct_strips(uint32_t piece_mask) const {
 }
 
 Buffer ParityDecoder::compute_piece(uint32_t piece_mask, size_t strip_index) const {
-    std::array<ErasureCode::Piece, kDataStripCount> inputs;
+    std::array<ErasureCode::Piece, kNarrowDataStripCount> inputs;
     for (ErasureCode::Piece& input : inputs) {
         const Piece& piece = pieces_[std::countr_zero(piece_mask)];
         input = {piece.strip_index, piece.bytes.data()};
@@ -40,7 +40,7 @@ Buffer ParityDecoder::compute_piece(uint32_t piece_mask, size_t strip_index) con
     }
     Buffer result = Buffer::allocate(pieces_.front().bytes.size());
     const ErasureCode::Piece output{strip_index, result.data()};
-    get_strip_code().compute_pieces(inputs, {&output, 1}, result.size());
+    get_strip_code(kNarrowSegmentWidth).compute_pieces(inputs, {&output, 1}, result.size());
     return result;
 }
 

@@ -34,7 +34,8 @@ void SegmentData::encode_up_to(size_t end_offset) {
         for (size_t index = 0; index < kDriveGroupSize; ++index)
             pieces[index] = {index, strips_[index].data() + encoded_size_};
         const std::span<const ErasureCode::Piece> all_pieces(pieces);
-        get_strip_code().compute_pieces(all_pieces.first(kDataStripCount), all_pieces.subspan(kDataStripCount), length);
+        get_strip_code(kNarrowSegmentWidth)
+            .compute_pieces(all_pieces.first(kNarrowDataStripCount), all_pieces.subspan(kNarrowDataStripCount), length);
         for (const auto& [index, data] : pieces) checksums_[index] = compute_crc32c({data, length}, checksums_[index]);
         encoded_size_ += length;
     }
@@ -42,7 +43,7 @@ void SegmentData::encode_up_to(size_t end_offset) {
 
 std::array<Buffer, kDriveGroupSize> SegmentData::finish_strips(const SegmentKeys& keys) && {
     const size_t payload_size = std::ranges::max(sizes_);
-    for (size_t index = 0; index < kDataStripCount; ++index) {
+    for (size_t index = 0; index < kNarrowDataStripCount; ++index) {
         std::fill_n(strips_[index].data() + sizes_[index], payload_size - sizes_[index], 0);
     }
     encode_up_to(payload_size);

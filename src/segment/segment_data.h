@@ -10,7 +10,7 @@ namespace vdarray {
 // reached an offset, so a caller that fills the strips evenly has each byte encoded while it is in the CPU's cache.
 class SegmentData {
 public:
-    using Sizes = std::array<uint32_t, kDataStripCount>;
+    using Sizes = std::array<uint32_t, kNarrowDataStripCount>;
 
     explicit SegmentData(size_t strip_capacity);
 

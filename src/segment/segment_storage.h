@@ -27,7 +27,7 @@ struct ShardAddress {
 
 struct StripRead {
     SegmentId segment;
-    uint8_t strip_index = 0;  // Below kDataStripCount.
+    uint8_t strip_index = 0;  // Below kNarrowDataStripCount.
     std::vector<ByteRange> ranges;
     // Checks the checksums in the concatenated ranges. Called on the caller's thread, once per candidate result.
     absl::AnyInvocable<bool(ByteSpan) const> is_valid;

@@ -45,7 +45,7 @@ Task<Status> rebuild_object(Runtime runtime, StripKey key) {
         write_strip_trailer(strip.get_span(), key, compute_crc32c(*payload));
         co_return co_await runtime.object_store.put_object(format_object_key(key), strip);
     }
-    co_return make_error(StatusCode::kDataLoss, "fewer than {} other objects are valid", kDataStripCount);
+    co_return make_error(StatusCode::kDataLoss, "fewer than {} other objects are valid", kNarrowDataStripCount);
 }
 
 }  // namespace

@@ -75,7 +75,7 @@ private:
         for (size_t index = 0; index < kDriveGroupSize; ++index) {
             responsive_count += index != read_.strip_index && is_responsive(index);
         }
-        return responsive_count >= kDataStripCount;
+        return responsive_count >= kNarrowDataStripCount;
     }
 
     // Resumes when there is a result, when every source has answered, or after `timeout`.
@@ -94,7 +94,7 @@ private:
     // Asks only 5 at first, if that many are responsive. A read that is late already asks all 6.
     Task<> read_other_drives(Duration timeout) {
         const bool has_choice = pending_count_ == 0 && is_rebuild_faster();
-        for (size_t index = 0, count = 0; index < kDriveGroupSize && (!has_choice || count < kDataStripCount);
+        for (size_t index = 0, count = 0; index < kDriveGroupSize && (!has_choice || count < kNarrowDataStripCount);
              ++index) {
             if (index == read_.strip_index || (has_choice && !is_responsive(index))) continue;
             start_drive_read(index);
@@ -110,7 +110,7 @@ private:
     }
 
     Task<> wait_for_pieces() {
-        co_await wait_for_sources(reader_.get_hedge_delay(kDataStripCount * size_));
+        co_await wait_for_sources(reader_.get_hedge_delay(kNarrowDataStripCount * size_));
         for (std::optional<DriveCall>& call : calls_) {
             if (call && !result_) call->mark_overdue();
         }
@@ -119,7 +119,7 @@ private:
     bool can_drives_succeed() const {
         const std::optional<DriveCall>& own_call = calls_[read_.strip_index];
         if (own_call && own_call->is_pending()) return true;
-        return pending_count_ > 0 && pending_count_ + piece_count_ >= kDataStripCount;
+        return pending_count_ > 0 && pending_count_ + piece_count_ >= kNarrowDataStripCount;
     }
 
     Task<> read_objects() {
@@ -218,7 +218,7 @@ private:
     bool can_silent_drives_help() const {
         if (answered_drives_.all()) return false;  // `received_strips_` includes damaged copies.
         const bool is_own_drive_silent = !answered_drives_[read_.strip_index];
-        return (received_strips_ | ~answered_drives_).count() >= kDataStripCount ||
+        return (received_strips_ | ~answered_drives_).count() >= kNarrowDataStripCount ||
                (is_own_drive_silent && received_strips_.any());
     }
 

@@ -23,7 +23,7 @@ struct StripBatch {
 };
 
 bool is_address_valid(const ChunkAddress& address) {
-    return address.strip_index < kDataStripCount && address.length > 0 && address.length <= kMaxChunkLength &&
+    return address.strip_index < kNarrowDataStripCount && address.length > 0 && address.length <= kMaxChunkLength &&
            address.get_end_offset() > address.offset;
 }
 

@@ -38,7 +38,7 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       max_step_block_count_(std::max(options.config.store.collection_step_size / kBlockSize, segment_block_capacity_)),
       write_buffer_size_(options.config.controller.write_buffer_size),
       heartbeat_interval_(options.config.array.heartbeat_interval),
-      rebalancer_(random_, kDataStripCount * options.config.store.strip_size),
+      rebalancer_(random_, kNarrowDataStripCount * options.config.store.strip_size),
       last_activity_time_(options.runtime.executor.get_time()),
       draw_timer_(options.runtime.executor),
       scope_(options.runtime.executor) {}

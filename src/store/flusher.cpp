@@ -27,7 +27,7 @@ Flusher::Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buff
       last_recovered_sequence_(options.last_recovered_sequence),
       flush_age_(options.config.store.flush_age),
       max_flush_count_(get_segment_pipeline_depth(options.config.store.strip_size)),
-      segment_size_(kDataStripCount * options.config.store.strip_size),
+      segment_size_(kNarrowDataStripCount * options.config.store.strip_size),
       scope_(options.runtime.executor) {}
 
 void Flusher::start_flushing() {

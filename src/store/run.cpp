@@ -109,7 +109,7 @@ ChunkLocation RunFooter::register_chunk(const ChunkAddress& address) {
     if (segments.empty() || segments.back().id != address.segment)
         segments.push_back({.id = address.segment, .has_plaintext = false});
     uint32_t& stored_bytes = segments.back().stored_bytes;
-    stored_bytes = std::max<uint32_t>(stored_bytes, kDataStripCount * address.get_end_offset());
+    stored_bytes = std::max<uint32_t>(stored_bytes, kNarrowDataStripCount * address.get_end_offset());
     return {static_cast<uint32_t>(segments.size() - 1), address.offset, address.length, address.strip_index};
 }
 

@@ -18,13 +18,13 @@ constexpr BlockKey kBlocksPerDatabasePage = 4;
 size_t get_segment_block_capacity(size_t strip_size) {
     constexpr size_t kRunBytesPerBlock = 20;
     constexpr size_t kRunBytesPerStrip = 512;
-    return kDataStripCount * ((strip_size - kRunBytesPerStrip) /
-                              (kBlockSize + kEncryptionOverhead + kChunkTrailerSize + kRunBytesPerBlock));
+    return kNarrowDataStripCount * ((strip_size - kRunBytesPerStrip) /
+                                    (kBlockSize + kEncryptionOverhead + kChunkTrailerSize + kRunBytesPerBlock));
 }
 
 size_t get_segment_pipeline_depth(size_t strip_size) {
     constexpr size_t kPipelineBytes = 100 * kMiB;  // 500 MB/s at an upload latency of 200 ms.
-    return std::clamp<size_t>(kPipelineBytes / (kDataStripCount * strip_size), 3, 20);
+    return std::clamp<size_t>(kPipelineBytes / (kNarrowDataStripCount * strip_size), 3, 20);
 }
 
 SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters, Placement placement,
@@ -33,7 +33,7 @@ SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& c
       counters_(counters),
       placement_(placement),
       pipeline_depth_(std::max(get_segment_pipeline_depth(context.strip_size),
-                               1 + min_pipeline_bytes / (kDataStripCount * context.strip_size))),
+                               1 + min_pipeline_bytes / (kNarrowDataStripCount * context.strip_size))),
       scope_(context.executor) {}
 
 ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum) {
@@ -55,7 +55,7 @@ ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t 
 size_t SegmentPacker::compute_stripe_unit(BlockKey key) const {
     const size_t min_unit = std::min<size_t>(context_.strip_size / 64, 16 * kKiB);
     if (key == kMapChunkKey || key - previous_key_ > kMaxClusteredKeyDistance) return min_unit;
-    const size_t unit = std::clamp<size_t>(expected_size_ / (2 * kDataStripCount), min_unit,
+    const size_t unit = std::clamp<size_t>(expected_size_ / (2 * kNarrowDataStripCount), min_unit,
                                            std::min(context_.strip_size / 4, kMaxClusteredStripeUnit));
     return key / kBlocksPerDatabasePage == previous_key_ / kBlocksPerDatabasePage ? unit + min_unit : unit;
 }
@@ -79,10 +79,11 @@ void SegmentPacker::seal_segment() {
 }
 
 Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
-    const size_t size = kDataStripCount * std::ranges::max(data.get_sizes());
+    const size_t size = kNarrowDataStripCount * std::ranges::max(data.get_sizes());
     ++in_flight_count_;
     const size_t drive_group = context_.reader.shard.get_drive_group(id);
-    context_.allocator->refund_space(drive_group, placement_, 1 - 1.0 * size / (kDataStripCount * context_.strip_size));
+    context_.allocator->refund_space(drive_group, placement_,
+                                     1 - 1.0 * size / (kNarrowDataStripCount * context_.strip_size));
     if (context_.size) context_.size->add_written_bytes(drive_group, size);
     co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));
     --in_flight_count_;

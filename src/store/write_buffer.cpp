@@ -26,7 +26,7 @@ WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
       cache_(options.write_cache),
       jobs_(jobs),
       capacity_(options.write_buffer_size),
-      pipeline_size_(get_segment_pipeline_depth(options.config.store.strip_size) * kDataStripCount *
+      pipeline_size_(get_segment_pipeline_depth(options.config.store.strip_size) * kNarrowDataStripCount *
                      options.config.store.strip_size),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
       last_recovered_sequence_(options.last_recovered_sequence),

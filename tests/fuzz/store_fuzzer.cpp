@@ -59,8 +59,8 @@ std::vector<FuzzInput> make_seed_inputs() {
         harness.flush_records();
         FuzzInput& chunks = inputs.emplace_back(FuzzInput{harness.get_durable_state().checkpoint.state});
         for (const auto& [id, strips] : storage.segments) {
-            for (size_t index = 0; index < kDataStripCount; ++index) {
-                chunks.push_back(make_chunk(id.number * kDataStripCount + index, strips[index]));
+            for (size_t index = 0; index < kNarrowDataStripCount; ++index) {
+                chunks.push_back(make_chunk(id.number * kNarrowDataStripCount + index, strips[index]));
             }
         }
     }
@@ -72,8 +72,8 @@ void run_fuzz_input(const FuzzInput& chunks) {
     Simulation simulation;
     BoundedStorage storage(simulation.get_random());
     for (const Bytes& chunk : std::span(chunks).subspan(1)) {
-        storage.fake.segments[{kWriterEpoch, chunk[0] / kDataStripCount}][chunk[0] % kDataStripCount].assign(
-            chunk.begin() + 1, chunk.end());
+        storage.fake.segments[{kWriterEpoch, chunk[0] / kNarrowDataStripCount}][chunk[0] % kNarrowDataStripCount]
+            .assign(chunk.begin() + 1, chunk.end());
     }
     StoreHarness harness(simulation, storage, kSettings, {.segment_floor = {kWriterEpoch, 256}, .state = chunks[0]});
     harness.crash_owners();

@@ -67,7 +67,7 @@ TEST_F(ArrayFormatTest, NoSingleFaultyGetChangesTheResultOfAnInspection) {
     // The inspection then depends on the hold, and on each remaining strip.
     delete_objects(get_restore_points_prefix(array_id));
     std::erase_if(bucket.objects, [](const auto& object) {
-        return parse_object_key(object.first).value_or(StripKey{}).drive % kDriveGroupSize >= kDataStripCount;
+        return parse_object_key(object.first).value_or(StripKey{}).drive % kDriveGroupSize >= kNarrowDataStripCount;
     });
     size_t get_count = 0;
     size_t faulty_get_number = 0;

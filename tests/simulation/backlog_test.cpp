@@ -58,7 +58,7 @@ void run_backlog_steps(const std::function<void(Script&, BacklogLoad&)>& steps) 
     options.schedule = [&](Scenario& scenario) {
         Script script(scenario);
         script.context.simulation.get_bucket().strip_upload_bandwidth =
-            kUploadRate * kBlockSize * kDriveGroupSize / kDataStripCount;
+            kUploadRate * kBlockSize * kDriveGroupSize / kNarrowDataStripCount;
         BacklogLoad load(script);
         steps(script, load);
     };
@@ -73,7 +73,7 @@ void run_backlog_steps(const std::function<void(Script&, BacklogLoad&)>& steps) 
         tunables.config.store.collection_step_size = kGiB;
         tunables.config.store.strip_size = 32 * kKiB;
         tunables.config.drive.scrub_interval = 24h;
-        tunables.config.drive.data_capacity = kShardCount * kActiveSize / kLiveFraction / kDataStripCount;
+        tunables.config.drive.data_capacity = kShardCount * kActiveSize / kLiveFraction / kNarrowDataStripCount;
     };
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }

@@ -17,7 +17,7 @@ bool has_unavailable_segment(Scenario& scenario, ShardId shard) {
     };
     return std::ranges::any_of(scenario.live_data_monitor.list_undeleted_strips(), [&](const StripKey& key) {
         return key.array_id == scenario.array_id && key.shard == shard &&
-               std::cmp_less(std::ranges::count_if(get_segment_keys(key), is_available), kDataStripCount);
+               std::cmp_less(std::ranges::count_if(get_segment_keys(key), is_available), kNarrowDataStripCount);
     });
 }
 
@@ -38,8 +38,8 @@ bool is_pool_overfull(Scenario& scenario) {
         const ArrayStatus status = scenario.get_status(controller).value_or(ArrayStatus{});
         uint64_t stored_bytes = 0;
         for (const ShardStatus& shard : status.shards) stored_bytes += shard.usage.stored_bytes;
-        if (stored_bytes >
-            status.drives.size() / kDriveGroupSize * kDataStripCount * scenario.context.config.drive.data_capacity)
+        if (stored_bytes > status.drives.size() / kDriveGroupSize * kNarrowDataStripCount *
+                               scenario.context.config.drive.data_capacity)
             return true;
     }
     return false;

@@ -22,7 +22,7 @@ SegmentSummaries summarize_segments(Scenario& scenario) {
         if (!key || key->array_id != scenario.array_id) continue;
         SegmentSummary& segment = segments[{key->shard, key->segment}];
         ++segment.strip_count;
-        segment.data_size = (data.size() - kStripTrailerSize) * kDataStripCount;
+        segment.data_size = (data.size() - kStripTrailerSize) * kNarrowDataStripCount;
     }
     return segments;
 }

@@ -21,7 +21,7 @@ Config generate_config(SimulationRandom& random, const WorkloadOptions& workload
     // At the smallest capacity, the volumes fill half of a drive group, apart from a few segments in flight per shard.
     const uint64_t volume_count = config.array.shard_count / drive_group_count + 1;
     const uint64_t min_capacity =
-        volume_count * (2 * workload.active_size / kDataStripCount + 2 * config.store.strip_size);
+        volume_count * (2 * workload.active_size / kNarrowDataStripCount + 2 * config.store.strip_size);
     config.drive.data_capacity = min_capacity * random.choose_from({1, 1, 3, 1000});
     config.store.flush_age = random.choose_from<Duration>({200ms, 1s, 3s, 10s});
     return config;

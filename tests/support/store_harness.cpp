@@ -28,13 +28,13 @@ Task<> FakeSegmentStorage::wait_for_object_store() {
 }
 
 Task<> FakeSegmentStorage::write_segment(ShardAddress /*shard*/, SegmentId segment, SegmentData data) {
-    const uint64_t size = kDataStripCount * std::ranges::max(data.get_sizes());
+    const uint64_t size = kNarrowDataStripCount * std::ranges::max(data.get_sizes());
     local_disk_bytes_ += size;
     ASSERT_INVARIANT(local_sizes_.emplace(segment, size).second, "segment number={} was written twice", segment.number);
     if (are_new_writes_held) held_writes.insert(segment);
     while (held_writes.contains(segment)) co_await sleep_for(10ms);
     co_await wait_for_object_store();
-    for (size_t index = 0; index < kDataStripCount; ++index) {
+    for (size_t index = 0; index < kNarrowDataStripCount; ++index) {
         Bytes& strip = segments[segment][index];
         strip.assign(data.get_strip(index).begin(), data.get_strip(index).end());
         strip.resize(std::ranges::max(data.get_sizes()));
@@ -88,7 +88,7 @@ Task<Result<std::vector<ListedSegment>>> FakeSegmentStorage::list_segments(Shard
 
 uint64_t FakeSegmentStorage::get_stored_bytes() const {
     uint64_t size = 0;
-    for (const auto& [id, strips] : segments) size += kDataStripCount * strips.front().size();
+    for (const auto& [id, strips] : segments) size += kNarrowDataStripCount * strips.front().size();
     return size;
 }
 

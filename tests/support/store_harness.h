@@ -30,7 +30,7 @@ public:
     // Flips a bit in every copy of `pattern`, and returns their number.
     size_t corrupt_bytes(ByteSpan pattern);
 
-    std::map<SegmentId, std::array<Bytes, kDataStripCount>> segments;
+    std::map<SegmentId, std::array<Bytes, kNarrowDataStripCount>> segments;
     LatencyModel object_latency{10ms, 100ms, 0.02, 1s};
     LatencyModel read_latency{50us, 500us, 0.01, 500ms};
     bool is_object_store_paused = false;  // Holds writes, deletions and listings.

@@ -83,7 +83,7 @@ bool has_enough_other_drives(const HealthAssessment& assessment, size_t index,
         const size_t other_index = index / kDriveGroupSize * kDriveGroupSize + slot;
         count += other_index != index && predicate(assessment.status, other_index);
     }
-    return count >= kDataStripCount;
+    return count >= kNarrowDataStripCount;
 }
 
 std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index, bool has_spare_member) {
@@ -97,7 +97,7 @@ std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index,
         has_enough_other_drives(assessment, index, can_read_every_strip))
         return "";
     return fmt::format("without {}, fewer than {} drives of drive group {} could read all their strips", name,
-                       kDataStripCount, drive_group);
+                       kNarrowDataStripCount, drive_group);
 }
 
 std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
@@ -127,7 +127,7 @@ std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t
         has_enough_other_drives(assessment, index, has_every_local_strip))
         return "";
     return fmt::format("without {}, fewer than {} local disks of drive group {} would be known to be complete", name,
-                       kDataStripCount, drive_group);
+                       kNarrowDataStripCount, drive_group);
 }
 
 void check_members(HealthAssessment& assessment, size_t drive_group) {

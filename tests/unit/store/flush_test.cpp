@@ -24,7 +24,7 @@ TEST_F(Flush, FillsSegmentsWithoutSpilling) {
         isolated_simulation.run_for(1500ms);
         EXPECT_EQ(shard.get_durable_state().unflushed_records.size(), 0U);
         EXPECT_EQ(shard.get_counter("store_segments_total", {{"cause", "flush"}}), 3);
-        EXPECT_GT(isolated_storage.get_stored_bytes(), 3 * kDataStripCount * (strip_size - 2 * kBlockSize));
+        EXPECT_GT(isolated_storage.get_stored_bytes(), 3 * kNarrowDataStripCount * (strip_size - 2 * kBlockSize));
     }
 }
 
@@ -188,7 +188,7 @@ TEST_F(Flush, MergesPartialBlocksWithFewReadsAndLosesOnlyAnUnreadableOne) {
     };
     storage.read_count = 0;
     rewrite_first_sectors();
-    EXPECT_LE(storage.read_count, kDataStripCount);
+    EXPECT_LE(storage.read_count, kNarrowDataStripCount);
 
     write_block(0);
     harness->flush_records();

@@ -28,7 +28,8 @@ protected:
     PoolSpace measure_pool() const {
         SpaceUsage usage;
         for (const auto& [id, strips] : storage.segments) {
-            usage.drive_group_bytes.add_bytes(get_segment_drive_group(0, id, 1), kDataStripCount * strips[0].size());
+            usage.drive_group_bytes.add_bytes(get_segment_drive_group(0, id, 1),
+                                              kNarrowDataStripCount * strips[0].size());
         }
         return PoolSpace::make(harness->drive_groups, usage);
     }

@@ -104,7 +104,7 @@ void StripCluster::commit_changes(const std::vector<LiveSetChange>& changes) {
 
 Task<> StripCluster::start_write(uint64_t number) {
     SegmentData data(kPayloadSize);
-    for (size_t index = 0; index < kDataStripCount; ++index) data.append_bytes(index, get_payload(number, index));
+    for (size_t index = 0; index < kNarrowDataStripCount; ++index) data.append_bytes(index, get_payload(number, index));
     uncommitted_numbers_.insert(number);
     next_number_ = std::max(next_number_, number + 1);
     co_await bulk_storage->write_segment(kShard, get_segment_id(number), std::move(data));
@@ -169,7 +169,7 @@ Duration StripCluster::measure_read(uint64_t number, size_t strip_index) {
 
 void StripCluster::expect_readable(uint64_t first_number, uint64_t count) {
     for (uint64_t number = first_number; number < first_number + count; ++number) {
-        for (size_t index = 0; index < kDataStripCount; ++index) measure_read(number, index);
+        for (size_t index = 0; index < kNarrowDataStripCount; ++index) measure_read(number, index);
     }
 }
 

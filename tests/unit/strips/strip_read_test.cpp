@@ -21,7 +21,7 @@ public:
     Duration measure_slowest_read() {
         Duration slowest{};
         for (uint64_t index = 0; index < 500; ++index) {
-            slowest = std::max(slowest, measure_read(index % kSegmentCount, index % kDataStripCount));
+            slowest = std::max(slowest, measure_read(index % kSegmentCount, index % kNarrowDataStripCount));
         }
         return slowest;
     }
@@ -126,7 +126,7 @@ TEST_F(StripReadTest, SuddenOverloadOfAllDrivesCausesFewRebuilds) {
     TaskScope scope(get_executor());
     int success_count = 0;
     for (uint64_t index = 0; index < 2000; ++index) {
-        scope.spawn(forward_result(start_read(index % kSegmentCount, index % kDataStripCount),
+        scope.spawn(forward_result(start_read(index % kSegmentCount, index % kNarrowDataStripCount),
                                    [&](const Result<Buffer>& bytes) { success_count += bytes.ok(); }));
         simulation.run_for(20us);
     }
