@@ -13,6 +13,7 @@
 #include "catalog/snapshot_table.h"
 #include "common/codec.h"
 #include "common/config.h"
+#include "common/release.h"
 #include "format/encryption_state.h"
 #include "format/restore_point_manifest.h"
 #include "format/topology.h"
@@ -209,7 +210,8 @@ struct RestoreRecord {
 
 struct Catalog {
     ArrayId array_id = 0;
-    uint64_t version = 0;  // Incremented by each update.
+    uint64_t version = 0;                                   // Incremented by each update.
+    FeatureVersion feature_version = kFirstFeatureVersion;  // Controllers use no format of a later one.
     uint32_t shard_count = 0;
     VolumeId next_volume_id = 1;
     std::map<VolumeId, Volume> volumes;
@@ -290,7 +292,8 @@ struct Catalog {
                           creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes,
                           min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions,
                           volume_creator_ids, tokens, event_log, branches, snapshots, granted_snapshots, schedules,
-                          recoverable_volumes, is_reclaiming_space, encryption, volume_group_space_limits)
+                          recoverable_volumes, is_reclaiming_space, encryption, volume_group_space_limits,
+                          feature_version)
 };
 
 // The parts of VOLUME@SNAPSHOT.

@@ -106,9 +106,10 @@ struct ControllerStatus {
     // By drive group, the slots that answer the control thread and every worker that uses them.
     std::vector<uint8_t> reachable_slots;
     std::optional<KeyFileStatus> key_file;  // Absent without a report from the controller.
+    Release release;
 
     VDARRAY_TAGGED_FIELDS(state, is_leader, bucket_identity, host_paths, reachable_slots, traffic, attached_volumes,
-                          fitness, late_percentage, failback_delay, object_store, key_file)
+                          fitness, late_percentage, failback_delay, object_store, key_file, release)
 };
 
 struct DriveStatus {
@@ -117,6 +118,7 @@ struct DriveStatus {
     DriveHeartbeat::Reply report;  // The last one received.
     double log_fill_rate = 0;      // Bytes per second.
     bool is_refused = false;       // `problem` is a disagreement with the array.
+    Release release;               // Unknown unless it responds.
 };
 
 struct ArrayStatus {

@@ -20,7 +20,8 @@ public:
     explicit RunningDrive(const DriveOptions& options)
         : bucket_access_(options, bucket_guard_),
           directory_(std::make_shared<NodeDirectory>(options.config, ProcessRole::kDrive, options.index,
-                                                     options.foreground.random.generate_id())),
+                                                     options.foreground.random.generate_id(),
+                                                     *options.foreground.release)),
           options_(attach_directory(bucket_access_.observe_requests(options), *directory_)),
           metrics_(options_.foreground.metrics),
           disk_(options_.foreground.executor, options_.log_device,
@@ -47,7 +48,8 @@ private:
         CO_RETURN_IF_ERROR(strips_.status());
         const Runtime& runtime = options_.foreground;
         const Instant start_time = runtime.executor.get_time();
-        CO_RETURN_IF_ERROR(co_await device_.open(options_.index, runtime.random));
+        CO_RETURN_IF_ERROR(co_await device_.open(options_.index, runtime.random,
+                                                 std::bind_front(&NodeDirectory::raise_feature_version, directory_)));
         spdlog::info("opened log device {:016x} of array {:016x} in {} ms: {} of {} bytes in use", device_.get_log_id(),
                      device_.get_array_id(), (runtime.executor.get_time() - start_time) / 1ms, device_.get_used_bytes(),
                      device_.get_capacity_bytes());

@@ -50,7 +50,8 @@ LogDevice::Shard& LogDevice::get_shard(ShardId shard) {
     return shards_.try_emplace(shard, executor_, disk_, shard).first->second;
 }
 
-Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
+Task<Status> LogDevice::open(uint32_t drive_index, Random& random,
+                             std::function<Status(FeatureVersion)> accept_feature_version) {
     if (disk_.get_size() < kLogRingOffset + kMinLogRingSize) {
         co_return make_error(StatusCode::kFailedPrecondition,
                              "the log device has {} bytes and needs at least {}; raise log.device_size",
@@ -58,6 +59,7 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
     }
     const Status recovery = co_await load_superblock(drive_index, random);
     if (absl::IsFailedPrecondition(recovery)) co_return recovery;
+    if (accept_feature_version) CO_RETURN_IF_ERROR(accept_feature_version(superblock_.feature_version));
     if (!recovery.ok()) format(recovery, drive_index, random);
     CO_RETURN_IF_ERROR(co_await lease_.acquire(superblock_));
     if (recovery.ok()) CO_RETURN_IF_ERROR(co_await recover(random));
@@ -295,6 +297,13 @@ void LogDevice::raise_beacon_serial_numbers(const BeaconSerialNumbers& serial_nu
         superblock_.beacon_serial_numbers[controller] = serial_numbers[controller];
         has_unstored_log_progress_ = true;
     }
+}
+
+Task<FeatureVersion> LogDevice::raise_feature_version(FeatureVersion version) {
+    version = std::max(version, superblock_.feature_version);
+    if (std::exchange(superblock_.feature_version, version) != version) store_superblock();
+    co_await stored_superblock_.wait_until_durable(stored_superblock_.get_generation());
+    co_return version;
 }
 
 Task<> LogDevice::store_log_progress() {

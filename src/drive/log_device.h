@@ -18,8 +18,9 @@ public:
     LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics);
 
     // Recovers the device, or formats it if it is blank or has lost all its metadata. Must succeed before any other
-    // call.
-    Task<Status> open(uint32_t drive_index, Random& random);
+    // call. If `accept_feature_version` refuses the stored version, the device is left unchanged.
+    Task<Status> open(uint32_t drive_index, Random& random,
+                      std::function<Status(FeatureVersion)> accept_feature_version = {});
 
     uint64_t get_log_id() const { return superblock_.log_id; }
     const std::vector<uint64_t>& get_former_log_ids() const { return superblock_.former_log_ids; }
@@ -29,6 +30,8 @@ public:
     // Call before a write of the ring is acknowledged. See Disk::get_external_head.
     void record_durable_write(LogPosition write_position);
     ArrayId get_array_id() const { return superblock_.array_id; }  // That of the stored roots.
+    // Returns the stored version, which can be higher than `version`, once it is durable.
+    Task<FeatureVersion> raise_feature_version(FeatureVersion version);
 
     const ShardMetadata& get_metadata(ShardId shard) { return get_shard(shard).metadata; }
     // Raises the shard's promise to `promise`, and keeps `root` if its version is higher than the stored one.

@@ -59,11 +59,12 @@ struct Superblock {
     uint64_t log_generation = 0;           // Rises with each change of `log_id`.
     std::vector<uint64_t> copied_log_ids;  // See Fence::Reply.
     BeaconSerialNumbers beacon_serial_numbers{};
+    FeatureVersion feature_version = kUnknownFeatureVersion;  // The drive uses no format of a later one.
 
     VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
                           durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
                           intact_fragment_count, former_log_ids, array_id, watermarks, kSinceVersion4, device_id,
-                          disk_id, log_generation, copied_log_ids, beacon_serial_numbers)
+                          disk_id, log_generation, copied_log_ids, beacon_serial_numbers, feature_version)
 };
 
 // The members of the superblock that cannot be derived from the ring.

@@ -21,6 +21,7 @@ bool has_valid_ids(const StoreRoot& request) {
 bool has_valid_ids(const RootCommitted& request) { return is_valid_shard(request.shard); }
 bool has_valid_ids(const QueryShard& request) { return is_valid_shard(request.shard); }
 bool has_valid_ids(const ExchangeLogProgress& request) { return request.array_id != 0; }
+bool has_valid_ids(const ExchangeFeatureVersion& request) { return request.array_id != 0; }
 bool has_valid_ids(const ConfirmEpochs& request) {
     return std::ranges::all_of(request.shards, is_valid_shard, &ShardEpoch::shard);
 }
@@ -91,6 +92,8 @@ void LogService::on_message(Channel& channel, const Message& message) {
             return channel.send_reply(message.request_id, Echo{}, message.retain_attachment());
         case ExchangeLogProgress::kType:
             return dispatch_request<ExchangeLogProgress>(channel, message);
+        case ExchangeFeatureVersion::kType:
+            return dispatch_request<ExchangeFeatureVersion>(channel, message);
         case QueryShard::kType:
             return dispatch_request<QueryShard>(channel, message);
         default:
@@ -247,6 +250,15 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
     bucket_access_.complete_heartbeat(reply);
     caller.send_reply(reply);
     metrics_.publish_totals(reply.log_used_bytes, reply.log_capacity_bytes);
+}
+
+void LogService::handle_request(Caller caller, const ExchangeFeatureVersion& request) {
+    if (request.array_id != device_.get_array_id()) return caller.send_reply(ExchangeFeatureVersion::Reply{});
+    if (const Status status = directory_.raise_feature_version(request.feature_version); !status.ok())
+        return close_with_warning(*caller.channel, status);
+    pending_replies_.spawn(forward_result(
+        device_.raise_feature_version(request.feature_version),
+        [caller](FeatureVersion version) { caller.send_reply(ExchangeFeatureVersion::Reply{version}); }));
 }
 
 void LogService::handle_request(Caller caller, const ConfirmEpochs& request) {

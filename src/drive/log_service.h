@@ -5,6 +5,7 @@
 #include "drive/log_device.h"
 #include "drive/record_reader.h"
 #include "drive/strip_service.h"
+#include "format/upgrade_messages.h"
 
 namespace vdarray {
 
@@ -39,6 +40,7 @@ private:
     template <typename Request>
     void dispatch_request(Channel& channel, const Message& message);
     void handle_request(Caller caller, const DriveHeartbeat& request);
+    void handle_request(Caller caller, const ExchangeFeatureVersion& request);
     void handle_request(Caller caller, const ConfirmEpochs& request);
     void handle_request(Caller caller, const Fence& request);
     void handle_request(Caller caller, StoreRoot request);

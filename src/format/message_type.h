@@ -66,6 +66,9 @@ enum class MessageType : uint16_t {
 
     // controller/control_plane/event_exchange.h
     kGetPendingEvents = 142,
+
+    // format/upgrade_messages.h
+    kExchangeFeatureVersion = 150,
 };
 
 }  // namespace vdarray

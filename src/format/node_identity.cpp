@@ -15,6 +15,19 @@ Status check_timers(const NodeIdentity& sender, const NodeIdentity& receiver) {
                       format_duration(sender.heartbeat_interval), sender.name);
 }
 
+Status check_releases(const NodeIdentity& first, const NodeIdentity& second) {
+    const FeatureVersion version = std::max(first.feature_version, second.feature_version);
+    RETURN_IF_ERROR(check_feature_version(first.name, first.release, version));
+    RETURN_IF_ERROR(check_feature_version(second.name, second.release, version));
+    if (first.release.min_feature_version <= second.release.max_feature_version &&
+        second.release.min_feature_version <= first.release.max_feature_version)
+        return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} runs vdarray {} and {} runs vdarray {}, which have no feature version in common; run the "
+                      "same release on both",
+                      first.name, first.release.version, second.name, second.release.version);
+}
+
 }  // namespace
 
 std::string format_node_address(const NodeConfig& node) { return fmt::format("{}:{}", node.host, node.admin_port); }
@@ -29,7 +42,8 @@ NodeIdentity make_node_identity(const Config& config, ProcessRole role, size_t i
                           .heartbeat_interval = config.array.heartbeat_interval,
                           .failure_timeout = config.array.failure_timeout,
                           .worker_count = config.controller.worker_count,
-                          .reserves_failover_workers = config.controller.reserve_failover_workers};
+                          .reserves_failover_workers = config.controller.reserve_failover_workers,
+                          .release = get_program_release()};
     const auto set_node = [&](const NodeConfig& node) {
         identity.name = node.name;
         identity.address = format_node_address(node);
@@ -45,6 +59,7 @@ Status check_compatibility(const NodeIdentity& first, const NodeIdentity& second
         return make_error(StatusCode::kPermissionDenied, "{} belongs to array {:016x} and {} to array {:016x}",
                           first.name, first.array_id, second.name, second.array_id);
     }
+    RETURN_IF_ERROR(check_releases(first, second));
     Status status;
     if (!is_rule_enabled(Rule::kCompareSettings)) return status;
     const auto compare_setting = [&](std::string_view key, auto member) {

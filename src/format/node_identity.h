@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/config.h"
+#include "common/release.h"
 #include "common/status.h"
 
 namespace vdarray {
@@ -25,8 +26,12 @@ struct NodeIdentity {
     uint32_t worker_count = 0;
     bool reserves_failover_workers = false;
 
-    VDARRAY_FIELDS(role, index, name, address, process_id, array_id, last_view, array_name, bucket, heartbeat_interval,
-                   failure_timeout, worker_count, reserves_failover_workers)
+    Release release;
+    FeatureVersion feature_version = kUnknownFeatureVersion;  // The highest that the process has seen in its array.
+
+    VDARRAY_TAGGED_FIELDS(role, index, name, address, process_id, array_id, last_view, array_name, bucket,
+                          heartbeat_interval, failure_timeout, worker_count, reserves_failover_workers, release,
+                          feature_version)
 };
 
 // A process that is kept out of the array.
@@ -40,7 +45,7 @@ struct NodeRefusal {
 
 std::string format_node_address(const NodeConfig& node);
 NodeIdentity make_node_identity(const Config& config, ProcessRole role, size_t index, uint64_t process_id);
-// Gives kPermissionDenied for different arrays and kFailedPrecondition for settings, with both names and values.
+// Gives kPermissionDenied for different arrays and kFailedPrecondition for releases or settings, with names and values.
 Status check_compatibility(const NodeIdentity& first, const NodeIdentity& second);
 
 }  // namespace vdarray

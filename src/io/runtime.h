@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "common/metrics.h"
+#include "common/release.h"
 #include "io/executor.h"
 #include "io/network.h"
 #include "io/object_store.h"
@@ -27,12 +28,13 @@ struct Runtime {
     NodeDirectory* directory = nullptr;  // Shared by the threads of a node, which sets it. Null in other processes.
     const std::atomic<uint64_t>* bucket_generation = nullptr;  // See BucketGuard. Null without one.
     const std::atomic<bool>* fork_flag = nullptr;              // Likewise.
+    const Release* release = &get_program_release();
 
     bool is_fork_running() const { return fork_flag != nullptr && fork_flag->load(); }
     uint64_t get_bucket_generation() const { return bucket_generation == nullptr ? 0 : bucket_generation->load(); }
     Runtime replace_object_store(ObjectStore& store) const {
-        return {executor,  network,           store,    random, metrics, source_object_store,
-                directory, bucket_generation, fork_flag};
+        return {executor,  network,           store,     random, metrics, source_object_store,
+                directory, bucket_generation, fork_flag, release};
     }
 };
 

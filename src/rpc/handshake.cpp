@@ -53,9 +53,11 @@ Status Handshake::handle_authenticate(Channel& channel, ByteSpan body) {
     RETURN_IF_ERROR(received.status());
     peer_message_ = *received;
     RETURN_IF_ERROR(check_peer_secret());
-    peer_ = received->identity.value_or(NodeIdentity{});
+    const auto identity = decode<std::optional<NodeIdentity>>(received->identity);
+    RETURN_IF_ERROR(identity.status());
+    peer_ = identity->value_or(NodeIdentity{});
     if (role_ == ChannelRole::kServer) {
-        if (directory_ && received->identity) {
+        if (directory_ && identity->has_value()) {
             RETURN_IF_ERROR(directory_->admit_client(peer_, received->server_index, clock_.get_time()));
         }
         send_proofs(channel);
@@ -94,8 +96,8 @@ void Handshake::handle_renewed_proofs(ByteSpan body) {
 
 void Handshake::send_proofs(Channel& channel) {
     if (!own_message_) {
-        own_message_ = {.server_index = server_index_};
-        if (directory_) own_message_->identity = directory_->get_identity();
+        own_message_ = {.identity = encode(directory_ ? std::optional(directory_->get_identity()) : std::nullopt),
+                        .server_index = server_index_};
     }
     own_message_->proofs.resize(secrets_.size());
     for (size_t index = 0; index < secrets_.size(); ++index) {

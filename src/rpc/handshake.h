@@ -28,7 +28,8 @@ struct Authenticate {
 
     // For each secret, HMAC-SHA256 of the sender's role, the client's Hello, the server's Hello and the other members.
     std::vector<Proof> proofs;
-    std::optional<NodeIdentity> identity;
+    // An optional NodeIdentity. It stays encoded, because the proofs also cover the fields of later releases.
+    Bytes identity;
     uint16_t server_index = 0;
 
     VDARRAY_FIELDS(proofs, identity, server_index)

@@ -7,11 +7,14 @@
 
 namespace vdarray {
 
-NodeDirectory::NodeDirectory(const Config& config, ProcessRole role, size_t index, uint64_t process_id)
+NodeDirectory::NodeDirectory(const Config& config, ProcessRole role, size_t index, uint64_t process_id,
+                             const Release& release)
     : identity_(make_node_identity(config, role, index, process_id)),
       config_(std::make_shared<Config>(config)),
       drive_count_(config.drives.size()),
-      secrets_{config.array.secret} {}
+      secrets_{config.array.secret} {
+    identity_.release = release;
+}
 
 NodeDirectory::Subscription NodeDirectory::subscribe(Executor& executor, Callback<> on_change) {
     auto subscription = std::make_shared<Callback<>>(std::move(on_change));
@@ -42,6 +45,15 @@ void NodeDirectory::set_array_id(ArrayId array_id) {
 void NodeDirectory::set_last_view(Epoch view) {
     const std::scoped_lock lock(mutex_);
     identity_.last_view = view;
+}
+
+Status NodeDirectory::raise_feature_version(FeatureVersion version) {
+    const std::scoped_lock lock(mutex_);
+    if (version <= identity_.feature_version) return {};
+    RETURN_IF_ERROR(check_feature_version(identity_.name, identity_.release, version));
+    identity_.feature_version = version;
+    notify_subscribers();
+    return {};
 }
 
 std::shared_ptr<const Config> NodeDirectory::get_config() const {

@@ -18,15 +18,18 @@ public:
 
     static constexpr size_t kMaxSecretCount = 8;
 
-    NodeDirectory(const Config& config, ProcessRole role, size_t index, uint64_t process_id);
+    NodeDirectory(const Config& config, ProcessRole role, size_t index, uint64_t process_id,
+                  const Release& release = get_program_release());
 
-    // Posts `on_change` to `executor` after a change of an address, of the array id, of a controller's process, or of
-    // the secrets.
+    // Posts `on_change` to `executor` after a change of an address, of the array id, of a controller's process, of the
+    // feature version, or of the secrets.
     [[nodiscard]] Subscription subscribe(Executor& executor, Callback<> on_change);
 
     NodeIdentity get_identity() const;
     void set_array_id(ArrayId array_id);
     void set_last_view(Epoch view);
+    // Closes the channels to processes that do not support `version`. Fails if this one does not.
+    Status raise_feature_version(FeatureVersion version);
 
     // The configuration file, with the array's drives and the nodes' current addresses once they are known.
     std::shared_ptr<const Config> get_config() const;

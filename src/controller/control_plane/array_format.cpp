@@ -41,6 +41,18 @@ Task<Status> store_root(DriveGroup& drive_group, Root root) {
     co_return Status();
 }
 
+Status check_drive_releases(DriveGroup& drive_group, FeatureVersion version) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const Channel* channel = drive_group.get_channel(slot);
+        if (channel == nullptr || check_feature_version("", channel->get_peer().release, version).ok()) continue;
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} runs vdarray {}, which does not support feature version {} of the new array; run this "
+                          "command and every node with the same release",
+                          channel->get_peer().name, channel->get_peer().release.version, version);
+    }
+    return {};
+}
+
 }  // namespace
 
 ArrayFormatter::ArrayFormatter(const Runtime& runtime, const Config& config) : runtime_(runtime) {
@@ -135,6 +147,8 @@ Task<Status> ArrayFormatter::retire_catalog(Epoch epoch) {
 // The catalog goes last, because controllers start as soon as it exists. The objects directly precede it, when the
 // drives already have the array id, so that a repeated attempt leaves no object of another id.
 Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<ShardId, Root> roots) {
+    for (const auto& drive_group : drive_groups_)
+        CO_RETURN_IF_ERROR(check_drive_releases(*drive_group, catalog.feature_version));
     const bool is_restore = epoch != kCreationEpoch;
     if (is_restore && newest_root_.array_id != 0) CO_RETURN_IF_ERROR(co_await retire_catalog(epoch));
     catalog.topology.device_ids.clear();
@@ -189,7 +203,10 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     if (started_root->epoch > kCreationEpoch) {
         co_return make_error(StatusCode::kAlreadyExists, "the drives hold the restored array {:016x}", started_id);
     }
-    Catalog catalog{started_id != 0 ? started_id : runtime.random.generate_id(), 1, config.array.shard_count};
+    Catalog catalog{.array_id = started_id != 0 ? started_id : runtime.random.generate_id(),
+                    .version = 1,
+                    .feature_version = runtime.release->max_feature_version,
+                    .shard_count = config.array.shard_count};
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
     catalog.bucket_locations.fill(get_bucket_location(config));
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();

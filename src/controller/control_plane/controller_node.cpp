@@ -132,7 +132,7 @@ private:
 
 std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options) {
     auto directory = std::make_shared<NodeDirectory>(options.config, ProcessRole::kController, options.index,
-                                                     options.control.random.generate_id());
+                                                     options.control.random.generate_id(), *options.control.release);
     options.control.directory = directory.get();
     for (Runtime& runtime : options.workers) runtime.directory = directory.get();
     for (Runtime& runtime : options.background_threads) runtime.directory = directory.get();

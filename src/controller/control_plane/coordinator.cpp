@@ -204,6 +204,9 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
 
 Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
     Result<Catalog> catalog = decode_catalog(root.checkpoint.state);
+    if (catalog.ok())
+        CO_RETURN_IF_ERROR(
+            check_feature_version(config_.controllers[index_].name, *runtime_.release, catalog->feature_version));
     if (!catalog.ok()) {
         on_fatal_error_(catalog.status());
     } else if (catalog->topology.drives.empty()) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/names.h"
+#include "controller/control_plane/feature_version_service.h"
 #include "rpc/handshake.h"
 #include "rpc/node_channels.h"
 #include "segment/bucket_guard.h"
@@ -97,6 +98,7 @@ DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, Drive
       tasks_(runtime.executor) {
     tasks_.spawn(run_address_updates());
     tasks_.spawn(run_device_id_updates());
+    tasks_.spawn(run_feature_version_service(runtime, drives, catalog));
 }
 
 void DriveRegistry::apply_catalog(const Catalog& catalog) {
@@ -120,6 +122,8 @@ void DriveRegistry::apply_catalog(const Catalog& catalog) {
         return is_following() || entry.first >= drives.size() || encode(entry.second) == encode(drives[entry.first]);
     });
     for (const auto& [index, node] : moved_drives_) drives[index] = node;
+    // The leader has checked the version when it loaded the catalog, and the handshake has for the follower.
+    directory_.raise_feature_version(catalog.feature_version).IgnoreError();
     directory_.set_array_id(catalog.array_id);
     directory_.set_drives(drives);
     drives_.set_drive_group_count(catalog.topology.get_drive_group_count());
@@ -276,7 +280,9 @@ Task<Result<size_t>> DriveRegistry::expand_array(std::vector<DriveNodeConfig> dr
 // every drive must answer.
 Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_group) {
     const NodeIdentity identity = directory_.get_identity();
-    const auto directory = std::make_shared<NodeDirectory>(config, identity.role, identity.index, identity.process_id);
+    const auto directory =
+        std::make_shared<NodeDirectory>(config, identity.role, identity.index, identity.process_id, identity.release);
+    CO_RETURN_IF_ERROR(directory->raise_feature_version(identity.feature_version));
     directory->set_array_id(identity.array_id);
     directory->set_last_view(identity.last_view);
     directory->set_secrets(directory_.get_secrets());

@@ -145,6 +145,7 @@ std::vector<DriveStatus> DriveWatcher::get_statuses() const {
                                 std::string(is_responding ? "" : get_message(drive_group->get_last_error(slot))),
                                 drive_group->get_report(slot)});
             DriveStatus& status = statuses.back();
+            if (const NodeIdentity* process = find_process(statuses.size() - 1)) status.release = process->release;
             status.is_refused = !is_responding && is_handshake_refusal(drive_group->get_last_error(slot));
             const auto refusal = refusals_to_start_.find(statuses.size() - 1);
             if (!is_responding && !status.is_refused && refusal != refusals_to_start_.end() &&

@@ -18,6 +18,7 @@ StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, P
       missed_background_report_counts_(workers.get_background_threads().size()),
       refreshes_(runtime.executor),
       tasks_(runtime.executor) {
+    local_report_.controller.release = *runtime.release;
     tasks_.spawn(run_local_collection());
     tasks_.spawn(run_peer_collection());
     for (size_t index = 0; index < workers_.get_background_threads().size(); ++index) {
