@@ -100,6 +100,7 @@ struct Config {
         uint64_t refill_max_rate = 1500 * kMiB;
         Duration append_latency_target = 600us;
         Duration scrub_interval = 168h;
+        Duration spare_timeout = 10min;  // Longer than the reboot of a VM.
     } drive;
 
     struct Store {
@@ -172,6 +173,15 @@ struct Config {
 
     std::vector<ControllerNodeConfig> controllers;
     std::vector<DriveNodeConfig> drives;
+    std::vector<DriveNodeConfig> spares;
+
+    // `index` counts the drives, then the spares.
+    const DriveNodeConfig& get_drive_node(size_t index) const {
+        return index < drives.size() ? drives[index] : spares[index - drives.size()];
+    }
+    DriveNodeConfig& get_drive_node(size_t index) {
+        return index < drives.size() ? drives[index] : spares[index - drives.size()];
+    }
 
     // Returns nothing if every member of `restore_source` is empty.
     std::optional<ObjectStore> get_source_object_store() const {
@@ -192,10 +202,11 @@ struct Config {
     uint64_t get_drive_group_capacity() const { return drive.data_capacity * kNarrowDataStripCount; }
 };
 
-// Calls `visitor` with each controller, then each drive.
+// Calls `visitor` with each controller, then each drive, then each spare.
 void visit_nodes(auto& config, auto&& visitor) {
     for (auto& node : config.controllers) visitor(node);
     for (auto& node : config.drives) visitor(node);
+    for (auto& node : config.spares) visitor(node);
 }
 
 }  // namespace vdarray

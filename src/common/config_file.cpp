@@ -85,6 +85,7 @@ Status read_document(std::string_view text, Config& config) {
     }
     RETURN_IF_ERROR(extract_nodes(document, "controllers", config.controllers));
     RETURN_IF_ERROR(extract_nodes(document, "drives", config.drives));
+    RETURN_IF_ERROR(extract_nodes(document, "spares", config.spares));
     RETURN_IF_ERROR(read_table(document, "", bind_keys(config)));
     return validate_config(config);
 }
@@ -127,6 +128,7 @@ std::string format_config(Config config) {
     std::string text = format_changed_keys(config);
     for (auto& node : config.controllers) text += "\n[[controllers]]\n" + format_changed_keys(node);
     for (auto& node : config.drives) text += "\n[[drives]]\n" + format_changed_keys(node);
+    for (auto& node : config.spares) text += "\n[[spares]]\n" + format_changed_keys(node);
     return text;
 }
 

@@ -92,6 +92,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                       "Refill and scrub slow down while over 1% of a drive's log appends take longer than this."),
         bind_duration("drive.scrub_interval", config.drive.scrub_interval, 1s, 8760h,
                       "Time in which a drive verifies all its local strips and objects once."),
+        bind_duration("drive.spare_timeout", config.drive.spare_timeout, 1s, 8760h,
+                      "Time for which a drive must have failed before a spare replaces it."),
 
         bind_size("store.strip_size", config.store.strip_size, 64 * kKiB, 64 * kMiB,
                   "Largest strip, and so the largest object."),

@@ -45,7 +45,8 @@ Status validate_node(const Config& /*config*/, const DriveNodeConfig& node) {
 // Two drives that shared a directory would delete each other's strips.
 Status validate_drive_paths(const Config& config) {
     std::map<std::pair<std::string, std::filesystem::path>, std::string> path_owners;
-    for (const DriveNodeConfig& node : config.drives) {
+    for (size_t index = 0; index < config.drives.size() + config.spares.size(); ++index) {
+        const DriveNodeConfig& node = config.get_drive_node(index);
         const std::string data_prefix = (std::filesystem::path(node.data_directory) / "").lexically_normal();
         RETURN_IF_ERROR(
             require(!std::filesystem::path(node.log_path).lexically_normal().string().starts_with(data_prefix),

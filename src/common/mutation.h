@@ -90,6 +90,8 @@ enum class Rule {
     kFlushBeforeLogMove,
     kStoreRootBeforeLogMove,
     kConfirmViewWithRestartedMembers,
+    kCompareSlotGenerations,
+    kVacateSlotBeforeAssignment,
     // Write cache.
     kReadEvictedRecords,
     kAbandonFetchOfFlushedRecord,

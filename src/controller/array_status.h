@@ -64,6 +64,7 @@ struct ShardStatus {
     bool has_inherited_records = false;
     uint8_t lagging_member_mask = 0;  // See Root::get_lagging_slots.
     uint8_t slow_member_mask = 0;     // See SlowDriveDetector.
+    uint8_t vacated_slot_mask = 0;    // See ShardLog::get_vacated_slots.
     uint32_t worker = 0;              // Of the owner.
     std::optional<ShardLoad> load;    // Absent until the owner has measured it.
     uint32_t log_drive_group = 0;     // From the catalog. Not sent to the peer.
@@ -89,7 +90,7 @@ struct ShardStatus {
                           replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
                           holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
-                          snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots)
+                          snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots, vacated_slot_mask)
 };
 
 struct ControllerStatus {
@@ -121,11 +122,26 @@ struct DriveStatus {
     Release release;               // Unknown unless it responds.
 };
 
+// kReplaced: it still has the log of its former slot.
+enum class SpareState : uint8_t { kAvailable, kReplaced, kFaulty, kDown };
+
+// A drive node without a slot.
+struct SpareStatus {
+    DriveNodeConfig node;
+    SpareState state = SpareState::kDown;
+    std::string problem;  // For kFaulty.
+    uint64_t data_capacity = 0;
+    bool was_replaced = false;
+    Release release;  // Unknown while it is down.
+};
+
 struct ArrayStatus {
     std::array<ControllerStatus, kControllerCount> controllers;
     std::vector<DriveStatus> drives;
     std::shared_ptr<const Config> config;  // See NodeDirectory::get_config. Its drives are those of `drives`.
     std::vector<NodeRefusal> refusals;
+    std::vector<SpareStatus> spares;
+    Duration remaining_maintenance_duration{};  // See Topology::maintenance_end_time_ms.
     ShardStatus catalog_shard;
     std::vector<ShardStatus> shards;          // By shard id. Empty until the catalog has been read.
     bool is_balanced = false;                 // No shard is moving, or due to move, between controllers.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/controller_fitness.h"
+#include "format/drive_slot.h"
 #include "format/message_type.h"
 #include "format/node_identity.h"
 #include "format/object_store_status.h"
@@ -274,13 +275,19 @@ struct QueryShard {
 struct AnnounceDrive {
     static constexpr MessageType kType = MessageType::kAnnounceDrive;
     struct Reply {
-        void visit_fields(auto&& /*visitor*/) const {}
+        std::optional<DriveSlot> new_slot;  // The drive discards its log unless the index stays the same.
+
+        VDARRAY_TAGGED_FIELDS(new_slot)
     };
 
     DriveNodeConfig node;
     std::string refusal;  // If not empty, why the drive refuses to start.
+    uint32_t slot_generation = 0;
+    uint64_t data_capacity = 0;
+    std::string local_disk_error;  // Only of a spare.
+    bool was_replaced = false;     // Likewise.
 
-    VDARRAY_TAGGED_FIELDS(node, refusal)
+    VDARRAY_TAGGED_FIELDS(node, refusal, slot_generation, data_capacity, local_disk_error, was_replaced)
 };
 
 }  // namespace vdarray

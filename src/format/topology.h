@@ -36,8 +36,14 @@ struct Topology {
     std::vector<LogLocation> logs;        // By shard id.
     // By drive: the last DriveHeartbeat::Reply::device_id that a leader has received. Absent entries are 0.
     std::vector<uint64_t> device_ids;
-    bool has_shared_log_streams = false;  // The leader's workers merge their batches. See log/log_stream.h.
+    bool has_shared_log_streams = false;     // The leader's workers merge their batches. See log/log_stream.h.
+    std::vector<uint32_t> slot_generations;  // By drive. See DriveSlot. Absent entries are 0.
+    std::vector<uint16_t> evicted_drives;    // Ascending. Every shard vacates their slots, for spares.
+    uint64_t maintenance_end_time_ms = 0;    // Unix time until which no spare replaces a drive.
 
+    uint32_t get_slot_generation(size_t drive) const {
+        return drive < slot_generations.size() ? slot_generations[drive] : 0;
+    }
     uint64_t get_device_id(size_t drive) const { return drive < device_ids.size() ? device_ids[drive] : 0; }
     size_t get_drive_group_count() const { return drives.size() / kDriveGroupSize; }
     size_t get_log_drive_group(ShardId shard) const {
@@ -49,7 +55,8 @@ struct Topology {
         return is_expanded ? choose_log_drive_group(shard, get_drive_group_count()) : get_log_drive_group(shard);
     }
 
-    VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs, kSinceVersion4, device_ids, has_shared_log_streams)
+    VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs, kSinceVersion4, device_ids, slot_generations,
+                          evicted_drives, maintenance_end_time_ms, has_shared_log_streams)
 };
 
 // The topology of an array that was created on the first `drive_group_count` drive groups of `config`. The logs of

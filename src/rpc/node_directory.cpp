@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include "common/codec.h"
+#include "format/drive_slot.h"
 
 namespace vdarray {
 
@@ -56,6 +57,12 @@ Status NodeDirectory::raise_feature_version(FeatureVersion version) {
     return {};
 }
 
+void NodeDirectory::set_drive_index(std::optional<uint16_t> index) {
+    const std::scoped_lock lock(mutex_);
+    is_index_known_ = index.has_value();
+    identity_.index = index.value_or(identity_.index);
+}
+
 std::shared_ptr<const Config> NodeDirectory::get_config() const {
     const std::scoped_lock lock(mutex_);
     return config_;
@@ -69,6 +76,12 @@ void NodeDirectory::set_drives(const std::vector<DriveNodeConfig>& drives) {
     config_ = config;
     drive_count_ = drives.size();
     notify_subscribers();
+}
+
+void NodeDirectory::set_evicted_drives(std::span<const uint16_t> drives) {
+    std::array<uint8_t, kMaxDriveCount / kDriveGroupSize> slots{};
+    for (const uint16_t drive : drives) slots.at(drive / kDriveGroupSize) |= 1U << drive % kDriveGroupSize;
+    std::ranges::copy(slots, evicted_slots_.begin());
 }
 
 void NodeDirectory::set_controller(ControllerIndex index, const ControllerNodeConfig& node) {
@@ -101,8 +114,15 @@ void NodeDirectory::set_secrets(std::vector<std::string> secrets) {
 }
 
 Status NodeDirectory::admit_client(const NodeIdentity& client, size_t expected_index, Instant now) {
+    if (const std::scoped_lock lock(mutex_); !is_index_known_)
+        return make_error(StatusCode::kUnavailable, "{} is opening its log device", identity_.name);
     const NodeIdentity server = get_identity();
     Status status = check_compatibility(client, server);
+    if (server.index == kSpareIndex && expected_index != kSpareIndex) {
+        status.Update(
+            make_error(StatusCode::kUnavailable, "{} has become a spare{}", server.name,
+                       client.role == ProcessRole::kTool ? "; wipe its log device to use it as a drive" : ""));
+    }
     if (server.role != ProcessRole::kTool && expected_index != server.index) {
         status.Update(make_error(StatusCode::kFailedPrecondition,
                                  "the order of the nodes differs: {0} has index {1} on {2} and index {3} on {0}",

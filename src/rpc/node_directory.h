@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <span>
 
 #include "io/executor.h"
 #include "rpc/duplicate_filter.h"
@@ -30,11 +31,16 @@ public:
     void set_last_view(Epoch view);
     // Closes the channels to processes that do not support `version`. Fails if this one does not.
     Status raise_feature_version(FeatureVersion version);
+    // A drive's index is on its log device. No client is admitted while `index` is absent.
+    void set_drive_index(std::optional<uint16_t> index);
 
     // The configuration file, with the array's drives and the nodes' current addresses once they are known.
     std::shared_ptr<const Config> get_config() const;
     size_t get_drive_count() const { return drive_count_; }
     void set_drives(const std::vector<DriveNodeConfig>& drives);
+    // See Topology::evicted_drives.
+    void set_evicted_drives(std::span<const uint16_t> drives);
+    uint8_t get_evicted_slots(size_t drive_group) const { return evicted_slots_[drive_group]; }
     void set_controller(ControllerIndex index, const ControllerNodeConfig& node);
 
     // The array secrets that this process proves and accepts: one, except during a rotation.
@@ -80,6 +86,8 @@ private:
     NodeIdentity identity_;
     std::shared_ptr<const Config> config_;
     std::atomic<size_t> drive_count_;
+    std::array<std::atomic<uint8_t>, kMaxDriveCount / kDriveGroupSize> evicted_slots_{};
+    bool is_index_known_ = true;
     std::vector<std::string> secrets_;
     std::array<Claim, kControllerCount> claims_;
     DuplicateFilter duplicates_;
