@@ -1,8 +1,8 @@
 """The printed results: one line per measurement, with a name, the values of COLUMNS, and then NAME=VALUE pairs."""
 
 import collections
-import statistics
 from dataclasses import dataclass, field
+from statistics import mean
 
 from bench_session import Json
 from cpu_usage import remove_index
@@ -11,6 +11,7 @@ COLUMNS = "offered achieved p50 p99 p99.9 max second volume delay cpu wa absorbe
 HEADER = " ".join(["scenario", *COLUMNS])
 MISSING_VALUE = "-"
 MIN_BUSY_SHARE = 0.02
+MIN_STALL_SHARE = 0.0001
 
 
 @dataclass
@@ -69,16 +70,26 @@ def get_thread_figures(phase: Json) -> Json:
     return {role: f"{cpus['user']:.2f}+{cpus['system']:.2f}" for role, cpus in roles if sum(cpus.values()) >= 0.02}
 
 
-def get_busy_figures(phase: Json) -> Json:
-    """Returns ROLE:COUNTxMEAN/MAX for each thread role, in percent. Threads below MIN_BUSY_SHARE are omitted."""
+def group_shares_by_role(shares: dict[str, float], min_share: float) -> dict[str, list[float]]:
+    """Returns percentages. `shares` is by ROLE/NODE/THREAD."""
     roles = collections.defaultdict(list)
-    for thread, share in phase["busy_shares"].items():
-        if share >= MIN_BUSY_SHARE:
-            roles[remove_index(thread.rpartition("/")[2]), thread.partition("/")[0]].append(100 * share)
-    figures = [
-        f"{role}:{len(shares)}x{statistics.mean(shares):.0f}/{max(shares):.0f}" for (role, _), shares in roles.items()
-    ]
-    return {"busy": figures} if figures else {}
+    for thread, share in shares.items():
+        if share >= min_share:
+            roles[remove_index(thread.rpartition("/")[2])].append(100 * share)
+    return roles
+
+
+def get_bottleneck_figures(phase: Json) -> Json:
+    """Returns the load of each thread role, and the time that writes spent in each stage."""
+    busy = group_shares_by_role(phase["busy_shares"], MIN_BUSY_SHARE)
+    stalled = group_shares_by_role(phase["stall_shares"], MIN_STALL_SHARE)
+    figures = {
+        "busy": [f"{role}:{len(shares)}x{mean(shares):.0f}/{max(shares):.0f}" for role, shares in busy.items()],
+        "stalled": [f"{role}:{max(shares):.2f}" for role, shares in stalled.items()],
+    }
+    for name, key in (("stages", "all"), ("tail", "slowest_percent")):
+        figures[name] = [f"{stage}:{value}" for stage, value in (phase["write_stages_us"][key] or {}).items() if value]
+    return {name: values for name, values in figures.items() if values}
 
 
 def get_timeline_figures(phase: Json) -> Json:
@@ -103,7 +114,7 @@ def format_result(result: Result, has_timeline: bool = False, has_threads: bool 
     values, figures = [], result.figures
     if result.phase:
         values, figures = get_column_values(result.phase), get_exceptional_figures(result.phase) | figures
-        figures |= get_busy_figures(result.phase)
+        figures |= get_bottleneck_figures(result.phase)
         if has_threads:
             figures |= get_thread_figures(result.phase)
         if has_timeline:

@@ -4,6 +4,7 @@
 
 #include "admin/node_log.h"
 #include "io/busy_meter.h"
+#include "io/write_tracer.h"
 
 namespace vdarray {
 namespace {
@@ -20,12 +21,16 @@ std::string format_metrics(const Metrics& metrics, bool has_token) {
     return prometheus::TextSerializer().Serialize(families);
 }
 
-void collect_busy_times(Metrics& metrics) {
-    for (const auto& [name, busy_time] : BusyMeter::get_busy_times()) {
+void collect_thread_times(Metrics& metrics) {
+    for (const auto& [name, times] : BusyMeter::get_thread_times()) {
         metrics
             .get_counter("thread_busy_seconds_total", "Time that a thread has worked, without idle polling.",
                          {{"thread", name}})
-            .Increment(busy_time / 1.0s);
+            .Increment(times.busy_time / 1.0s);
+        metrics
+            .get_counter("thread_stall_seconds_total", "Time by which iterations of a polling thread exceeded 200 us.",
+                         {{"thread", name}})
+            .Increment(times.stall_time / 1.0s);
     }
 }
 
@@ -36,7 +41,8 @@ void add_node_routes(HttpServer& server, Metrics& metrics, std::function<void(Me
     metrics.get_gauge("start_time_seconds", "Unix time at which the node started.").SetToCurrentTime();
     server.add_public_document("/metrics", "text/plain; version=0.0.4", [&metrics, collect_extra](bool has_token) {
         Metrics extra_metrics;
-        collect_busy_times(extra_metrics);
+        collect_thread_times(extra_metrics);
+        collect_write_stages(extra_metrics);
         if (collect_extra) collect_extra(extra_metrics, has_token);
         return format_metrics(metrics, has_token) + format_metrics(extra_metrics, has_token);
     });

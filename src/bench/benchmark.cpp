@@ -94,7 +94,10 @@ Result<Json> Benchmark::run_phase(LoadPhase phase, const VolumeFilter& active_vo
     const Duration elapsed_time = SteadyClock::now() - start;
     const ServerSample after = sample_servers(admin_, options_.directory);
     result.server_usage = describe_server_usage(before, after, answered_count);
-    result.busy_shares = describe_busy_shares(before, after, elapsed_time);
+    result.busy_shares = describe_thread_shares(before.busy_seconds, after.busy_seconds, elapsed_time);
+    result.stall_shares = describe_thread_shares(before.stall_seconds, after.stall_seconds, elapsed_time);
+    result.write_stages = {{"all", describe_write_stages(before.write_stages, after.write_stages, 1)},
+                           {"slowest_percent", describe_write_stages(before.write_stages, after.write_stages, 0.01)}};
     return describe_phase(result, options_.workload);
 }
 

@@ -109,6 +109,14 @@ std::string format_server_usage(const Json& server) {
         format_figure(server.at("stolen_cpus")));
 }
 
+std::string format_stages(std::string_view label, const Json& stages) {
+    std::vector<std::string> parts;
+    for (const auto& [stage, microseconds] : stages.items()) {
+        if (microseconds != 0) parts.push_back(fmt::format("{} {} us", stage, microseconds.dump()));
+    }
+    return parts.empty() ? "" : fmt::format("  {:<16}{}\n", label, fmt::join(parts, ", "));
+}
+
 std::string format_phase(const Json& phase) {
     std::string text = phase.at("offered_rate").is_null()
                            ? "Queue depth " + phase.at("queue_depth").dump()
@@ -129,6 +137,8 @@ std::string format_phase(const Json& phase) {
                         phase.at("worst_second_p99_us").dump(), phase.at("worst_volume").at("p99_us").dump(),
                         phase.at("worst_volume").at("name").get<std::string>(),
                         format_figure(phase.at("longest_stall_seconds"), 1e3));
+    text += format_stages("mean write", phase.at("write_stages_us").at("all"));
+    text += format_stages("slowest 1%", phase.at("write_stages_us").at("slowest_percent"));
     text += format_server_usage(phase.at("server"));
     return text +
            fmt::format("  unflushed trend {} MB/s\n", format_figure(phase.at("unflushed_bytes_per_second"), 1e-6));
@@ -170,6 +180,8 @@ Json describe_phase(const PhaseResult& result, const Workload& workload) {
             {"database", workload.is_database ? describe_database_streams(result) : Json()},
             {"server", result.server_usage},
             {"busy_shares", result.busy_shares},
+            {"stall_shares", result.stall_shares},
+            {"write_stages_us", result.write_stages},
             {"unflushed_bytes_per_second", compute_trend(result.unflushed_bytes)},
             {"timeline", describe_timeline(result)}};
 }

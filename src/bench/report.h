@@ -15,6 +15,8 @@ struct PhaseResult {
     std::map<size_t, double> stolen_cpus;        // During each second.
     Json server_usage;
     Json busy_shares;
+    Json stall_shares;
+    Json write_stages;
 };
 
 Json describe_workload(const Workload& workload);

@@ -1,6 +1,5 @@
 #include "bench/server_usage.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
@@ -22,17 +21,21 @@ std::map<std::string, double> parse_metrics(const std::string& text) {
     return metrics;
 }
 
-// Returns the series of a family that has one label, by that label's value.
-std::map<std::string, double> parse_family(const std::string& text, const std::string& name) {
-    std::map<std::string, double> series;
-    const std::string prefix = "vdarray_" + name + "{";
+// Adds the metrics of threads and stages in `text`. `node` is ROLE/NODE.
+void add_latency_metrics(const std::string& text, const std::string& node, ServerSample& sample) {
     for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+        const std::vector<std::string> parts = absl::StrSplit(line, '"');  // The label values have odd indexes.
         double value = 0;
-        if (!absl::StartsWith(line, prefix) || !absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
-        const std::pair<std::string, std::string> parts = absl::StrSplit(line, '"');
-        series[parts.second] = value;
+        if (parts.size() < 3 || !absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
+        const absl::string_view name = line.substr(0, line.find('{'));
+        if (name == "vdarray_thread_busy_seconds_total") sample.busy_seconds[node + "/" + parts[1]] = value;
+        if (name == "vdarray_thread_stall_seconds_total") sample.stall_seconds[node + "/" + parts[1]] = value;
+        double min_latency = 0;
+        if (!absl::SimpleAtod(parts[1], &min_latency)) continue;
+        if (name == "vdarray_traced_writes_total") sample.write_stages[min_latency].write_count += value;
+        if (name == "vdarray_write_stage_seconds_total" && parts.size() > 3)
+            sample.write_stages[min_latency].seconds[parts[3]] += value;
     }
-    return series;
 }
 
 double get_counter_increase(const ServerSample& before, const ServerSample& after, const std::string& name) {
@@ -75,8 +78,9 @@ ServerSample sample_servers(const AdminClient& admin, const std::string& directo
             if (cpu_seconds) sample.processes[node.process.pid] = {node.role, *cpu_seconds};
         }
     }
-    for (const auto& [name, busy_time] : BusyMeter::get_busy_times()) {
-        sample.busy_seconds["bench/bench/" + name] = busy_time / 1.0s;
+    for (const auto& [name, times] : BusyMeter::get_thread_times()) {
+        sample.busy_seconds["bench/bench/" + name] = times.busy_time / 1.0s;
+        sample.stall_seconds["bench/bench/" + name] = times.stall_time / 1.0s;
     }
     const Result<Json> status = admin.get_status();
     if (!status.ok()) return sample;
@@ -87,9 +91,7 @@ ServerSample sample_servers(const AdminClient& admin, const std::string& directo
             if (!text.ok()) continue;
             const std::string name = node.at("name");
             sample.nodes[name] = parse_metrics(*text);
-            for (const auto& [thread, seconds] : parse_family(*text, "thread_busy_seconds_total")) {
-                sample.busy_seconds[fmt::format("{}/{}/{}", role, name, thread)] = seconds;
-            }
+            add_latency_metrics(*text, fmt::format("{}/{}", role, name), sample);
         }
     }
     return sample;
@@ -117,12 +119,12 @@ Json describe_server_usage(const ServerSample& before, const ServerSample& after
         {"object_requests_per_gb", compute_ratio(get_increase("object_store_requests_total"), written_bytes / 1e9)}};
 }
 
-Json describe_busy_shares(const ServerSample& before, const ServerSample& after, Duration duration) {
+Json describe_thread_shares(const ThreadSeconds& before, const ThreadSeconds& after, Duration duration) {
     Json shares = Json::object();
-    for (const auto& [thread, seconds] : after.busy_seconds) {
-        const auto initial = before.busy_seconds.find(thread);
-        if (initial == before.busy_seconds.end() || seconds < initial->second) continue;
-        shares[thread] = compute_ratio(seconds - initial->second, duration / 1.0s);
+    for (const auto& [thread, seconds] : after) {
+        const auto initial = before.find(thread);
+        if (initial == before.end() || seconds < initial->second) continue;
+        shares[thread] = std::round((seconds - initial->second) / (duration / 1.0s) * 1e5) / 1e5;
     }
     return shares;
 }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "admin/admin_client.h"
+#include "bench/write_stages.h"
 #include "local/cluster_file.h"
 
 namespace vdarray {
@@ -19,11 +20,15 @@ struct StealSample {
     Instant time;
 };
 
+using ThreadSeconds = std::map<std::string, double>;  // By ROLE/NODE/THREAD. Includes the threads of this process.
+
 // Nodes that are down are omitted.
 struct ServerSample {
     std::map<int, ProcessUsage> processes;                       // By pid. Empty for a remote array.
     std::map<std::string, std::map<std::string, double>> nodes;  // Metrics by node and name, summed over labels.
-    std::map<std::string, double> busy_seconds;  // By ROLE/NODE/THREAD. Includes the threads of this process.
+    ThreadSeconds busy_seconds;
+    ThreadSeconds stall_seconds;
+    StageSample write_stages;
     StealSample steal;
 };
 
@@ -35,7 +40,7 @@ double compute_stolen_cpus(const StealSample& before, const StealSample& after);
 ServerSample sample_servers(const AdminClient& admin, const std::string& directory);
 // A figure that the samples do not determine is null.
 Json describe_server_usage(const ServerSample& before, const ServerSample& after, uint64_t request_count);
-// Returns the share of `duration` for which each thread of both samples was busy.
-Json describe_busy_shares(const ServerSample& before, const ServerSample& after, Duration duration);
+// Returns the increase of each thread of both samples, as a share of `duration`.
+Json describe_thread_shares(const ThreadSeconds& before, const ThreadSeconds& after, Duration duration);
 
 }  // namespace vdarray

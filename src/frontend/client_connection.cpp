@@ -5,6 +5,7 @@
 #include "controller/piece.h"
 #include "frontend/connection_pool.h"
 #include "io/async.h"
+#include "io/write_tracer.h"
 
 namespace vdarray {
 namespace {
@@ -305,6 +306,8 @@ void ClientConnection::finish_measurement(RequestMeasurement& measurement) const
 }
 
 void ClientConnection::submit(ClientRequest request) {
+    if (stream_ && request.io.operation == IoOperation::kWrite)
+        start_write_trace(request.io.offset, request.tag, stream_->get_arrival_time().value_or(input_time_));
     if (write_sequencer_.try_start_request(request)) submit_to_pool(std::move(request));
 }
 
@@ -329,6 +332,7 @@ void ClientConnection::handle_result(ClientRequest request, IoResult result) {
     if (result.status != IoStatus::kNeedsProof) {
         for (ClientRequest& write : write_sequencer_.finish_request(request, result.refusal_version))
             submit_to_pool(std::move(write));
+        trace_write_result(request.io.offset, request.tag);
         backlogged_result_count_ = result.is_backlogged ? backlogged_result_count_ + 1 : 0;
         on_result(request, std::move(result));
         if (is_open_ && backlogged_result_count_ >= kMinBulkResultCount) stream_->mark_output_as_bulk();

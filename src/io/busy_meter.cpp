@@ -7,6 +7,8 @@
 namespace vdarray {
 namespace {
 
+constexpr Duration kMaxIterationDuration = 200us;
+
 struct Registry {
     std::mutex mutex;
     std::map<std::string, const BusyMeter*> meters;
@@ -26,11 +28,11 @@ void BusyMeter::register_current_thread(const std::string& name) { current_meter
 
 BusyMeter* BusyMeter::find_current() { return current_meter ? &*current_meter : nullptr; }
 
-std::map<std::string, Duration> BusyMeter::get_busy_times() {
+std::map<std::string, ThreadTimes> BusyMeter::get_thread_times() {
     const std::scoped_lock lock(get_registry().mutex);
-    std::map<std::string, Duration> busy_times;
-    for (const auto& [name, meter] : get_registry().meters) busy_times[name] = meter->get_busy_time();
-    return busy_times;
+    std::map<std::string, ThreadTimes> times;
+    for (const auto& [name, meter] : get_registry().meters) times[name] = {meter->get_busy_time(), meter->stall_time_};
+    return times;
 }
 
 BusyMeter::BusyMeter(const std::string& name) : name_(name) {
@@ -46,7 +48,9 @@ BusyMeter::~BusyMeter() {
     get_registry().meters.erase(name_);
 }
 
-void BusyMeter::set_polling(bool is_polling) {
+void BusyMeter::record_iteration(Instant start_time, bool is_polling) {
+    const Duration excess = start_time - std::exchange(iteration_start_time_, start_time) - kMaxIterationDuration;
+    if (excess > 0ns && polling_start_cpu_time_) stall_time_ = stall_time_.load() + excess;
     if (is_polling == polling_start_cpu_time_.has_value()) return;
     const std::scoped_lock lock(get_registry().mutex);
     if (polling_start_cpu_time_) {

@@ -43,7 +43,7 @@ void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
     }
     const bool follows_work = std::exchange(was_last_iteration_busy_, has_event && is_polling());
     BusyMeter* const meter = BusyMeter::find_current();
-    if (meter != nullptr) meter->set_polling(is_polling());
+    if (meter != nullptr) meter->record_iteration(start_time, is_polling());
     if (meter != nullptr && was_last_iteration_busy_) meter->add_work(start_time);
     if (has_event || !is_polling()) return;
     if (options_.yield_when_idle) {

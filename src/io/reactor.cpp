@@ -3,6 +3,7 @@
 #include "io/descriptor_poller.h"
 #include "io/network_thread.h"
 #include "io/tcp_network.h"
+#include "io/write_tracer.h"
 
 namespace vdarray {
 
@@ -121,6 +122,7 @@ void Reactor::wait_for_events() {
 void Reactor::dispatch_events() {
     const Instant now = get_time();
     timers_.set_time(now);
+    trace_sent_replies(now);
 
     bool has_event = false;
     for (Ring* ring : rings_) has_event |= ring->dispatch_completions();

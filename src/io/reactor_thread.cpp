@@ -2,6 +2,7 @@
 
 #include "common/allocation_cache.h"
 #include "io/cpu_affinity.h"
+#include "io/write_tracer.h"
 
 namespace vdarray {
 
@@ -15,6 +16,7 @@ void ReactorThread::start() {
     thread_ = std::thread([this] {
         configure_current_thread(options_.name, options_.cpus);
         AllocationCache allocation_cache;
+        const WriteTracer write_tracer;
         reactor_->run();
     });
 }

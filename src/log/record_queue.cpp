@@ -1,6 +1,7 @@
 #include "log/record_queue.h"
 
 #include "common/mutation.h"
+#include "io/write_tracer.h"
 
 namespace vdarray {
 
@@ -25,6 +26,7 @@ void RecordQueue::append(Record record) {
     uncommitted_size_ += get_fragment_size(record.header);
     unsent_size_ += get_fragment_size(record.header);
     records_.push_back({std::move(record), batcher_.get_next_batch_number()});
+    records_.back().trace_id = trace_log_append(records_.back().record.header.offset);
     checked_full_slots_ = 0;
     batcher_.schedule_batch();
 }
@@ -108,6 +110,7 @@ void RecordQueue::plan_new_records(SlotMask candidates, size_t size_limit) {
         unsent_size_ -= get_fragment_size(pending.record.header);
         pending.send_time = batcher_.get_batch_time();
         pending.sent_slots = slots;
+        trace_stage_end(pending.trace_id, WriteStage::kBatch);
         batcher_.add_record(pending.record, slots, /*is_resend=*/false);
     }
 }
@@ -149,6 +152,8 @@ void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t 
         PendingRecord& pending = records_[sequence - commit_sequence_ - 1];
         if (is_stored) {
             pending.holding_slots |= get_slot_bit(slot);
+            if (pending.trace_id != 0 && count_slots(pending.holding_slots) >= kWriteQuorum)
+                trace_stage_end(pending.trace_id, WriteStage::kLogDrive);
         } else {
             pending.sent_slots &= ~get_slot_bit(slot);
             has_lost_sends_ = true;
@@ -177,6 +182,7 @@ void RecordQueue::commit_durable_records() {
                                                                   std::ranges::any_of(records_, can_commit)))) {
         Record record = std::move(records_.front().record);
         const SlotMask holders = records_.front().holding_slots;
+        trace_stage_end(records_.front().trace_id, WriteStage::kOrdering);
         records_.pop_front();
         --sent_count_;
         ++commit_sequence_;

@@ -71,6 +71,7 @@ private:
         Instant send_time;
         SlotMask sent_slots = 0;  // Those that hold it, or have yet to answer.
         SlotMask holding_slots = 0;
+        uint32_t trace_id = 0;  // See io/write_tracer.h.
     };
     struct EpochWaiter {
         uint64_t round = 0;
