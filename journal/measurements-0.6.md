@@ -71,3 +71,18 @@ peak qd8192 274928 11647 268287 573439 683390 372735 663551 - 99 1.5 1 167 0.02
 # 05a75e8, store.flush_age=1h
 reference 250000 250233 835 7647 15807 32119 15615 14335 191 96 1.31 1 1 0.02
 ```
+
+## The merged speed work, part by part
+
+Commit 7f25117 with temporary switches, alternated, in short runs (`fill-53:6`, `peak:3`) on a host whose speed drifted.
+
+| Variant | p99, ms | Peak, thousands/s | CPUs of the stand-in |
+|---|---|---|---|
+| Everything on | 1,368, 5.7, 856 | 275, 335, 308 | 1.2, 1.0, 1.1 |
+| Without connection balancing, staging buffers and early replies | 2,687, 414, 2,327 | 250, 309, 303 | |
+| Without encryption | 22, 1.6, 8.7 | 303, 397, 321 | |
+| Without the work on the stand-in (the switch overstates it) | 2,687, 5.3, 2.8 | | 4.5, 2.3, 2.3 |
+
+A short `fill-75` achieved 250, 217 and 224 thousand writes/s with the work on collection, not sustained, and 200, 188 and 195 without; write
+amplification was 2.9 to 3.0 against 3.2. In `database`, the work on bulk reads lowered the commits' p99 from 2.5, 2.6 and 2.4 s to 1.8, 2.0 and
+1.4 s, and did not raise the backup rate. The work on recovery was not measured by itself.
