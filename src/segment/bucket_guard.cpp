@@ -1,5 +1,6 @@
 #include "segment/bucket_guard.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
@@ -9,13 +10,19 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kStripCheckLifetime = 1s;
+// An uploaded strip waits this long for others to share its check. See journal/shared-beacon-checks.md.
+constexpr Duration kMaxCheckDelay = 20ms;
 constexpr int kMaxCheckAttemptCount = 3;  // A failed check discards a whole upload.
 constexpr Duration kCheckRetryTimeout = 1s;
 
 class GuardedObjectStore final : public ObjectStore {
 public:
     GuardedObjectStore(const Runtime& runtime, const BucketGuard& guard, const SharedRouteCheck& route_check)
-        : target_(runtime.object_store), guard_(guard), route_check_(route_check), requests_(runtime.executor) {}
+        : target_(runtime.object_store),
+          guard_(guard),
+          route_check_(route_check),
+          check_timer_(runtime.executor),
+          requests_(runtime.executor) {}
 
     Future<Status> put_object(std::string key, Buffer data) override {
         return start_task(requests_, run_put(std::move(key), std::move(data)));
@@ -36,8 +43,12 @@ private:
         const bool is_strip = parse_object_key(key).has_value();
         CO_RETURN_IF_ERROR(guard_.check_access());
         if (!is_strip || clock.get_time() >= strip_check_expiry_time_) CO_RETURN_IF_ERROR(co_await check_route(key));
-        CO_RETURN_IF_ERROR(co_await target_.put_object(key, std::move(data)));
-        CO_RETURN_IF_ERROR(co_await check_route(key));
+        {
+            ++active_upload_count_;
+            const absl::Cleanup finish_upload = [this] { --active_upload_count_; };
+            CO_RETURN_IF_ERROR(co_await target_.put_object(key, std::move(data)));
+        }
+        CO_RETURN_IF_ERROR(co_await check_route(key, /*can_wait=*/is_strip && active_upload_count_ > 0));
         if (is_strip) strip_check_expiry_time_ = clock.get_time() + kStripCheckLifetime;
         co_return Status();
     }
@@ -65,18 +76,20 @@ private:
         co_return listing;
     }
 
-    Task<Status> check_route(std::string_view key) {
+    Task<Status> check_route(std::string_view key, bool can_wait = false) {
         CO_RETURN_IF_ERROR(guard_.check_access());
         std::optional<RouteCheck> check = route_check_.find_check(key);
         if (!check) co_return Status();
         Future<Status> result = queued_checks_.emplace_back().get_future();
-        if (queued_checks_.size() == 1) requests_.spawn(run_queued_checks(*std::move(check)));
+        if (queued_checks_.size() == 1 || !can_wait) {
+            check_timer_.start(can_wait ? kMaxCheckDelay : 0ns,
+                               [this, check = *std::move(check)] { requests_.spawn(run_queued_checks(check)); });
+        }
         co_return co_await result;
     }
 
-    // Simultaneous requests, such as a batch of deletions, share one GET.
+    // The queued checks share one GET, which starts after each of them was requested.
     Task<> run_queued_checks(RouteCheck check) {
-        co_await sleep_for(0ns);
         const std::vector<Promise<Status>> results = std::exchange(queued_checks_, {});
         const Clock& clock = requests_.get_executor();
         const Instant retry_deadline = clock.get_time() + kCheckRetryTimeout;
@@ -95,6 +108,8 @@ private:
     const SharedRouteCheck& route_check_;
     std::vector<Promise<Status>> queued_checks_;
     Instant strip_check_expiry_time_ = Instant::min();
+    size_t active_upload_count_ = 0;
+    Timer check_timer_;
     TaskScope requests_;
 };
 

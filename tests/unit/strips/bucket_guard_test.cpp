@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "io/async.h"
 #include "support/simulation.h"
 
 namespace vdarray {
@@ -34,6 +37,25 @@ TEST_F(BucketGuardTest, ConsecutiveStripsWaitForOneReadOfTheBeacon) {
     const Instant start_time = runtime.executor.get_time();
     ASSERT_EQ(put_object(get_strip_key(1)), Status());
     EXPECT_LT(runtime.executor.get_time() - start_time, 250ms);
+}
+
+TEST_F(BucketGuardTest, OverlappingUploadsShareAReadOfTheBeaconThatStartsAfterEach) {
+    constexpr size_t kUploadCount = 100;
+    ASSERT_EQ(put_object(get_strip_key(0)), Status());
+    std::set<Instant> completion_times;  // One per read of the beacon.
+    const auto upload_strip = [&](ShardId shard) -> Task<> {
+        co_await sleep_for(shard * 7ms);
+        const Instant start_time = runtime.executor.get_time();
+        EXPECT_EQ(co_await runtime.object_store.put_object(get_strip_key(shard), {}), Status());
+        EXPECT_GE(runtime.executor.get_time() - start_time, 200ms);
+        EXPECT_LE(runtime.executor.get_time() - start_time, 221ms);
+        completion_times.insert(runtime.executor.get_time());
+    };
+    std::vector<Task<>> uploads;
+    uploads.reserve(kUploadCount);
+    for (size_t index = 0; index < kUploadCount; ++index) uploads.push_back(upload_strip(index));
+    simulation.run_task(runtime.executor, await_all(std::move(uploads)));
+    EXPECT_EQ(completion_times.size(), 34);
 }
 
 TEST_F(BucketGuardTest, StripThatFollowsAChangedRouteFailsAndStopsTheNext) {
