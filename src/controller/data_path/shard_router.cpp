@@ -37,11 +37,12 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Req
 
 void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     close_detector_.prefetch_region(request);
-    auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), executor_->get_time());
+    const Instant now = executor_->get_time();
+    auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), now);
     // The writes that a barrier holds must not delay its release.
     if (is_control_operation(routed->io.operation)) return start_piece(routed, {});
     if (!routed->applied_pieces.empty()) resume_partial_write(*routed);
-    scheduler_->add_request(*this, std::move(routed));
+    scheduler_->add_request(*this, std::move(routed), now);
 }
 
 void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& connections) {
@@ -136,7 +137,7 @@ std::vector<RoutedRequest*> ShardRouter::leave_worker() {
     for (Lane* lane : {&mutations_, &reads_}) {
         for (OpenPiece& piece : lane->pieces) {
             add_once(piece.parent);
-            release_charge(*lane, piece, false);
+            release_charge(*lane, piece);
         }
     }
     return requests;
@@ -147,12 +148,12 @@ void ShardRouter::join_worker(Executor& executor, RequestScheduler& scheduler, L
     scheduler_ = &scheduler;
     listener_ = &listener;
     start_removal_timer();
-    for (auto& request : std::exchange(unscheduled_requests_, {})) scheduler.add_request(*this, std::move(request));
+    for (auto& request : std::exchange(unscheduled_requests_, {}))
+        scheduler.add_request(*this, std::move(request), executor.get_time());
 }
 
-bool ShardRouter::can_start_piece(const Flow& flow) const {
-    if (!closed_connections_.empty() && closed_connections_.contains(flow.get_next_request().io.connection))
-        return false;
+bool ShardRouter::can_start_piece(const Flow& flow, const RoutedRequest& request) const {
+    if (!closed_connections_.empty() && closed_connections_.contains(request.io.connection)) return false;
     const bool is_mutation = flow.key.is_mutation;
     const Lane& lane = is_mutation ? mutations_ : reads_;
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;
@@ -173,18 +174,20 @@ CloseMonitor::State ShardRouter::get_connection_state(const RoutedRequest& reque
                           : request.io.close_monitor->query_state();
 }
 
-void ShardRouter::start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge) {
+void ShardRouter::start_piece(std::shared_ptr<RoutedRequest> request, PieceCharge charge) {
     Lane& lane = is_mutation(request->io.operation) ? mutations_ : reads_;
-    lane.pieces.push_back({request, charge, request->next_piece_index++});
-    lane.charged_costs[static_cast<size_t>(charge.flow_class)] += charge.cost;
+    const uint32_t index = request->next_piece_index++;
     request->skip_applied_pieces();
+    lane.pieces.push_back({std::move(request), charge, index});
+    lane.charged_costs[static_cast<size_t>(charge.flow_class)] += charge.cost;
     if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1, /*is_known_open=*/true);
 }
 
-void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency) {
+void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, std::optional<Instant> success_time) {
     if (piece.charge.flow != nullptr) {
         lane.charged_costs[static_cast<size_t>(piece.charge.flow_class)] -= piece.charge.cost;
-        scheduler_->release_charge(std::exchange(piece.charge, {}), should_record_latency);
+        scheduler_->release_charge(std::exchange(piece.charge, {}), success_time.has_value(),
+                                   success_time ? *success_time : executor_->get_time());
     }
     scheduler_->resume_flows(*this, lane.is_mutation);
 }
@@ -228,7 +231,7 @@ void ShardRouter::set_owner(Epoch epoch) {
         for (size_t position = 0; position < lane->pieces.size(); ++position) {
             if (!lane->pieces[position].parent) continue;
             // Retries wait for the replay of the log's headers, and new writes need not.
-            release_charge(*lane, lane->pieces[position], false);
+            release_charge(*lane, lane->pieces[position]);
             send_piece(*lane, position, /*is_known_open=*/false);
         }
     }
@@ -244,14 +247,14 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
         if (id.is_mutation && lane.pieces[position].parent) confirm_piece(position);
         return;
     }
-    if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position], false);
+    if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position]);
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
     lane.last_result_time = executor_->get_time();
     if (id.is_mutation) backpressure_ = result.backpressure;
     const bool has_backlog = piece.charge.flow != nullptr && !piece.charge.flow->entries.empty();
     const bool is_backlogged = piece.charge.flow_class == FlowClass::kBacklogged;
-    release_charge(lane, piece, result.status == IoStatus::kOk);
+    release_charge(lane, piece, result.status == IoStatus::kOk ? std::optional(lane.last_result_time) : std::nullopt);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
     // The owner would refuse the association's whole backlog at the scheduler's rate, and the proven writes queue
@@ -294,7 +297,7 @@ bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>
     }
     parent->piece_count = parent->split_read->get_round_ranges().size();
     parent->next_piece_index = parent->completed_count = 0;
-    scheduler_->add_request(*this, parent);
+    scheduler_->add_request(*this, parent, executor_->get_time());
     return true;
 }
 

@@ -51,13 +51,13 @@ public:
     // The rest is for RequestScheduler.
     // Between 0 and 1, as of the owner's last result.
     double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
-    // If this returns false, a piece in that direction is open, or the next request is about to be removed.
-    bool can_start_piece(const Flow& flow) const;
+    // If this returns false, a piece in that direction is open, or `request` is about to be removed.
+    bool can_start_piece(const Flow& flow, const RoutedRequest& request) const;
     // `request` must have a close monitor.
     CloseMonitor::State get_connection_state(const RoutedRequest& request, Instant now) const;
     // Sends the next piece of `request`. If that has a close monitor, get_connection_state must just have returned
     // kOpen.
-    void start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge);
+    void start_piece(std::shared_ptr<RoutedRequest> request, PieceCharge charge);
 
 private:
     struct OpenPiece {
@@ -85,7 +85,7 @@ private:
     void remove_cancelled_requests();
     // Completes the pieces of the selected requests that have not started.
     void fail_waiting_pieces(const IoResult& result, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
-    void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);
+    void release_charge(Lane& lane, OpenPiece& piece, std::optional<Instant> success_time = std::nullopt);
     PieceId get_piece_id(const Lane& lane, size_t position) const;
     void send_piece(Lane& lane, size_t position, bool is_known_open);
     // These take a position in `mutations_`.

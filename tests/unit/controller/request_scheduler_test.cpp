@@ -260,6 +260,26 @@ TEST_F(RequestSchedulerTest, ReadsStartInBoundedStepsAndDoNotDelayWrites) {
     EXPECT_EQ(started_connections.size(), 101);
 }
 
+TEST_F(RequestSchedulerTest, SpacedReadsStartWithinTheirSubmission) {
+    for (size_t index = 0; index < 10; ++index) {
+        submit_request({.offset = index * kMiB, .length = kBlockSize});
+        EXPECT_EQ(started_connections.size(), index + 1);
+        simulation.run_for(kBaseLatency / 4);
+    }
+}
+
+TEST_F(RequestSchedulerTest, OpenFlowOutlivesTheRemovalOfIdleFlows) {
+    const Client& client = add_client({.volume = 1});
+    for (ConnectionId connection = 1; connection <= 5000; ++connection) {
+        submit_request({.length = kBlockSize, .connection = connection});
+        simulation.run_for(kBaseLatency / 4);
+    }
+    measure_one_second();
+    EXPECT_EQ(statuses.size(), 5000);
+    EXPECT_EQ(scheduler.get_flow_count(), 1);
+    EXPECT_GT(client.latencies.size(), 2000);
+}
+
 // A batch takes 64 blocks per step, and sparse flows need their share of them.
 TEST_F(RequestSchedulerTest, BusyWorkerStartsAtMostHalfABatchOfBackloggedWritesPerStep) {
     step_duration = 2ms;

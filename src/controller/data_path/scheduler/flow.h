@@ -20,17 +20,18 @@ struct FlowKey {
     bool operator==(const FlowKey&) const = default;
     template <typename State>
     friend State AbslHashValue(State state, const FlowKey& key) {  // NOLINT(readability-identifier-naming)
-        return State::combine(std::move(state), key.client, key.volume, key.stream, key.is_mutation, key.shard);
+        return State::combine(std::move(state), key.client,
+                              uint64_t{key.volume} << 32 | uint64_t{key.stream} << 1 | key.is_mutation);
     }
 };
 
-// Exists while it has waiting or open pieces.
 struct Flow {
     struct Entry {
         std::shared_ptr<RoutedRequest> request;
         uint64_t arrival_number = 0;
     };
 
+    bool is_idle() const { return waiting_cost == 0 && open_cost == 0; }
     const RoutedRequest& get_next_request() const { return *entries.front().request; }
     uint32_t get_next_cost() const { return get_next_request().get_piece_cost(get_next_request().next_piece_index); }
 

@@ -62,7 +62,7 @@ bool RateLimits::try_to_admit(Flow& flow) {
 }
 
 bool RateLimits::is_limited(const Flow& flow) const {
-    return (flow.key.is_mutation && flow.router->get_backpressure() > 0) || volume_limits_.contains(flow.key.volume);
+    return (flow.key.is_mutation && flow.router->get_backpressure() > 0) || has_volume_limit(flow.key.volume);
 }
 
 bool RateLimits::TokenBucket::is_exempt(const Flow& flow) const {

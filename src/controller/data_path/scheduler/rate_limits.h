@@ -22,7 +22,7 @@ public:
     // Returns the charge of a refused piece to the administrator's limit. Flows are released in a timer callback.
     void refund_piece(const RoutedRequest& request, uint32_t piece_index);
     bool is_limited(const Flow& flow) const;
-    bool has_volume_limit(VolumeId volume) const { return volume_limits_.contains(volume); }
+    bool has_volume_limit(VolumeId volume) const { return !volume_limits_.empty() && volume_limits_.contains(volume); }
     // Lets the requests of `volume` that have an IoRequest::limit_deadline pass the administrator's limit, up to
     // `last_arrival_number`. The volume repays their cost afterwards, with half of its rate and all of its idle time.
     // With `includes_all_mutations`, those without a deadline pass too.

@@ -15,6 +15,7 @@ constexpr uint32_t kCostPerBurstCredit = 4;
 constexpr uint32_t kMaxBurstCredit = 16 * kMiB;
 constexpr uint64_t kMaxBurstOpenCost = 320 * kKiB;
 constexpr unsigned kBurstCreditIndexBitCount = 14;
+constexpr size_t kMaxIdleFlowCount = 1024;   // Beyond one per active flow.
 constexpr uint16_t kLargeRequestStream = 2;  // Detected streams have odd ids.
 constexpr uint16_t kZeroRangeStream = 4;     // So that writes do not wait behind the many ranges of a discard.
 // A written byte is sent 2.5 times, and is flushed later.
@@ -29,9 +30,11 @@ constexpr size_t kMaxReadsPerStep = 16;
 constexpr size_t kMaxBackloggedMutationsPerStep = 16;
 constexpr Duration kDeadlineCheckInterval = 250ms;
 constexpr Duration kCloseCheckInterval = 5ms;
-// Commits wait for the end of each step, so a step starts two reads, and one more for each such time that they have
-// waited.
+// Commits wait for the end of each step, so a step starts this many reads, and one more for each kWaitingTimePerRead
+// that they have waited.
+constexpr size_t kMinReadsPerStep = 2;
 constexpr Duration kWaitingTimePerRead = 100us;
+constexpr Duration kMinStepGap = 20us;    // Reads that arrive this far apart are no burst.
 constexpr Duration kMaxSurgePause = 2ms;  // Between two pieces of bulk transfers.
 
 size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
@@ -48,7 +51,7 @@ bool is_bulk_transfer(const Flow* flow) {
 
 bool is_step_full(const Flow& next_flow, size_t step_piece_count, size_t max_step_piece_count, Instant now) {
     if (next_flow.key.is_mutation) return step_piece_count >= max_step_piece_count;
-    const size_t limit = 2 + (now - next_flow.get_next_request().arrival_time) / kWaitingTimePerRead;
+    const size_t limit = kMinReadsPerStep + (now - next_flow.get_next_request().arrival_time) / kWaitingTimePerRead;
     return step_piece_count >= std::min(limit, max_step_piece_count);
 }
 
@@ -75,30 +78,68 @@ void RequestScheduler::set_volume_limits(const Catalog& catalog) {
         start_deadline_timer();
 }
 
-void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request) {
-    const IoRequest& io = request->io;
+Flow& RequestScheduler::assign_flow(ShardRouter& router, RoutedRequest& request) {
+    const IoRequest& io = request.io;
     // A resubmitted write overlaps its first submission, so the detector would classify each one as a new log.
     StreamDetector::Stream stream = io.stream ? *io.stream : streams_.classify_request(io);
-    request->stream = stream;
-    if (stream.id == 0 && request->piece_count > 1) stream.id = kLargeRequestStream;
+    request.stream = stream;
+    if (stream.id == 0 && request.piece_count > 1) stream.id = kLargeRequestStream;
     if (io.operation == IoOperation::kZeroRange) stream.id = kZeroRangeStream;
     // An NVMe host chooses a queue by CPU, so one checkpoint can use all queues of its association.
     const FlowKey key{io.writer.is_multipath ? io.writer.association : io.connection, io.volume, stream.id,
                       is_mutation(io.operation), io.shard};
+    if (flows_.size() > 2 * active_flow_count_ + kMaxIdleFlowCount) erase_idle_flows();
     Flow& flow = flows_[key];
-    flow.key = key;
+    if (flow.is_idle()) {
+        ++active_flow_count_;
+        flow.key = key;
+        flow.deficit = 0;
+        flow.flow_class = FlowClass::kSparse;
+        flow.passed_limit_count = 0;
+    }
     flow.router = &router;
     flow.is_log = stream.is_log;
     flow.burst_credit = &burst_credits_[get_burst_credit_index(key, stream.is_log)];
-    flow.last_request_cost = request->compute_waiting_cost();
+    flow.last_request_cost = request.compute_waiting_cost();
     flow.waiting_cost += flow.last_request_cost;
+    return flow;
+}
+
+bool RequestScheduler::try_to_start_directly(Flow& flow, std::shared_ptr<RoutedRequest>& request, Instant now) {
+    RunQueue& queue = get_direction(flow).sparse;
+    if (request->piece_count != 1 || !flow.entries.empty() || !queue.flows.empty() || limits_.is_limited(flow))
+        return false;
+    if (!flow.key.is_mutation && now - std::exchange(read_arrival_time_, now) >= kMinStepGap)
+        queue.step_piece_count = 0;
+    if (flow.key.is_mutation ? waiting_mutations_.has_mutations(flow.key.volume)
+                             : queue.step_piece_count >= kMinReadsPerStep) {
+        return false;
+    }
+    set_window_time(now);
+    if (!is_sparse_without_credit(flow) || flow.open_cost >= kMaxBurstOpenCost) return false;
+    flow.flow_class = FlowClass::kSparse;
+    ShardRouter& router = *flow.router;
+    if (!router.can_start_piece(flow, *request) ||
+        (request->io.close_monitor && router.get_connection_state(*request, now) != CloseMonitor::State::kOpen)) {
+        return false;
+    }
+    const PieceCharge charge = charge_piece(flow, flow.last_request_cost);
+    record_sparse_piece(flow, charge.cost, /*is_burst=*/false);
+    router.start_piece(std::move(request), charge);
+    return true;
+}
+
+void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request, Instant now) {
+    Flow& flow = assign_flow(router, *request);
+    if (try_to_start_directly(flow, request, now)) return;
+    const IoRequest& io = request->io;
     const Flow::Entry entry{std::move(request), next_arrival_number_++};
     flow.entries.push_back(entry);
     if (flow.entries.size() == 1) {
         activate_flow(flow);
         dispatch_flows(get_direction(flow));
     }
-    if (key.is_mutation && entry.request->has_waiting_pieces()) waiting_mutations_.add_mutation(entry);
+    if (flow.key.is_mutation && entry.request->has_waiting_pieces()) waiting_mutations_.add_mutation(entry);
     if (!io.limit_deadline || !limits_.has_volume_limit(io.volume)) return;
     start_deadline_timer();
     if (*io.limit_deadline <= executor_.get_time()) limits_.exempt_requests(io.volume, entry.arrival_number);
@@ -134,7 +175,7 @@ void RequestScheduler::exempt_overdue_requests() {
 RequestScheduler::RequestList RequestScheduler::remove_requests(
     const ShardRouter& router, absl::FunctionRef<bool(const RoutedRequest&)> should_remove) {
     std::vector<Flow::Entry> entries;
-    std::vector<const Flow*> changed_flows;
+    erase_idle_flows();
     for (auto& [key, flow] : flows_) {
         if (flow.router != &router) continue;
         const size_t removed_count = flow.entries.remove_if([&, &flow = flow](const Flow::Entry& entry) {
@@ -144,7 +185,7 @@ RequestScheduler::RequestList RequestScheduler::remove_requests(
             entries.push_back(entry);
             return true;
         });
-        if (removed_count > 0) changed_flows.push_back(&flow);
+        active_flow_count_ -= removed_count > 0 && flow.is_idle();
     }
     if (entries.empty()) return {};
 
@@ -156,7 +197,6 @@ RequestScheduler::RequestList RequestScheduler::remove_requests(
         std::erase_if(direction->sparse.flows, is_empty);
         std::erase_if(direction->backlogged.flows, is_empty);
     }
-    for (const Flow* flow : changed_flows) erase_if_idle(*flow);
 
     std::ranges::sort(entries, {}, &Flow::Entry::arrival_number);
     RequestList requests(entries.size());
@@ -164,18 +204,20 @@ RequestScheduler::RequestList RequestScheduler::remove_requests(
     return requests;
 }
 
-void RequestScheduler::release_charge(const PieceCharge& charge, bool should_record_latency) {
+void RequestScheduler::release_charge(const PieceCharge& charge, bool should_record_latency, Instant now) {
     CongestionWindow& window = get_direction(*charge.flow).window;
-    window.set_time(executor_.get_time());
+    window.set_time(now);
     if (should_record_latency) window.record_latency(charge);
     window.remove_piece(charge);
     charge.flow->open_cost -= charge.cost;
-    erase_if_idle(*charge.flow);
+    active_flow_count_ -= charge.flow->is_idle();
 }
 
 void RequestScheduler::resume_flows(const ShardRouter& router, bool is_mutation) {
-    if (const auto entry = blocked_flows_.extract(std::pair(&router, is_mutation))) {
-        for (Flow* flow : entry.mapped()) activate_flow(*flow);
+    if (!blocked_flows_.empty()) {
+        if (const auto entry = blocked_flows_.extract(std::pair(&router, is_mutation))) {
+            for (Flow* flow : entry.mapped()) activate_flow(*flow);
+        }
     }
     const Direction& direction = is_mutation ? mutations_ : reads_;
     if (!direction.sparse.flows.empty() || !direction.backlogged.flows.empty()) defer_dispatch();
@@ -211,8 +253,13 @@ void RequestScheduler::activate_flow(Flow& flow) { get_direction(flow).sparse.fl
 
 void RequestScheduler::block_flow(Flow& flow) { blocked_flows_[{flow.router, flow.key.is_mutation}].push_back(&flow); }
 
-void RequestScheduler::erase_if_idle(const Flow& flow) {
-    if (flow.entries.empty() && flow.open_cost == 0) flows_.erase(FlowKey(flow.key));
+void RequestScheduler::erase_idle_flows() {
+    absl::erase_if(flows_, [](const auto& entry) { return entry.second.is_idle(); });
+}
+
+void RequestScheduler::set_window_time(Instant now) {
+    mutations_.window.set_time(now);
+    reads_.window.set_time(now);
 }
 
 void RequestScheduler::defer_dispatch() {
@@ -229,7 +276,7 @@ void RequestScheduler::dispatch_all_flows() {
 
 void RequestScheduler::dispatch_flows(Direction& direction) {
     const Instant now = executor_.get_time();
-    for (CongestionWindow* window : {&mutations_.window, &reads_.window}) window->set_time(now);
+    set_window_time(now);
     dispatch_sparse_flows(direction, now);
     dispatch_backlogged_flows(direction, now);
 }
@@ -243,20 +290,24 @@ void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) 
         const uint32_t cost = flow.get_next_cost();
         const Duration delay = now - flow.get_next_request().arrival_time;
         const bool is_burst = !is_sparse_without_credit(flow);
-        uint32_t& credit = *flow.burst_credit;
-        flow.flow_class = is_burst && credit < cost ? FlowClass::kBacklogged : FlowClass::kSparse;
+        flow.flow_class = is_burst && *flow.burst_credit < cost ? FlowClass::kBacklogged : FlowClass::kSparse;
         if (flow.flow_class == FlowClass::kBacklogged) {
             direction.backlogged.flows.push_back(&flow);
         } else if (flow.open_cost >= kMaxBurstOpenCost) {
             block_flow(flow);
         } else if (try_to_start_piece(flow, now)) {
-            surges_.record_sparse_piece(count_open_sparse_pieces());
+            record_sparse_piece(flow, cost, is_burst);
             if (!flow.key.is_mutation && !limits_.is_limited(flow)) surges_.record_read_delay(delay, now);
-            credit = is_burst ? credit - cost : std::min(credit + cost / kCostPerBurstCredit, kMaxBurstCredit);
-            ++step_piece_count;
             if (!flow.entries.empty()) flows.push_back(&flow);
         }
     }
+}
+
+void RequestScheduler::record_sparse_piece(Flow& flow, uint32_t cost, bool is_burst) {
+    surges_.record_sparse_piece(count_open_sparse_pieces());
+    uint32_t& credit = *flow.burst_credit;
+    credit = is_burst ? credit - cost : std::min(credit + cost / kCostPerBurstCredit, kMaxBurstCredit);
+    ++get_direction(flow).sparse.step_piece_count;
 }
 
 void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant now) {
@@ -313,7 +364,7 @@ bool RequestScheduler::try_hold_for_close(const Flow& flow, Instant now) {
 bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
     const Flow::Entry& entry = flow.entries.front();
     const bool is_mutation = flow.key.is_mutation;
-    if (!flow.router->can_start_piece(flow) || try_hold_for_close(flow, now)) {
+    if (!flow.router->can_start_piece(flow, *entry.request) || try_hold_for_close(flow, now)) {
         block_flow(flow);
         return false;
     }
@@ -323,13 +374,7 @@ bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
     }
     if (!limits_.try_to_admit(flow)) return false;
 
-    PieceCharge charge = get_direction(flow).window.add_piece(flow.flow_class, flow.get_next_cost());
-    charge.flow = &flow;
-    charge.was_backlog_open = mutations_.window.has_recent_backlog() || reads_.window.has_recent_backlog();
-    flow.passed_limit_count = 0;
-    flow.waiting_cost -= charge.cost;
-    flow.open_cost += charge.cost;
-    flow.router->start_piece(entry.request, charge);
+    flow.router->start_piece(entry.request, charge_piece(flow, flow.get_next_cost()));
     if (entry.request->has_waiting_pieces()) return true;
     if (is_mutation) {
         waiting_mutations_.remove_mutation(entry);
@@ -337,6 +382,16 @@ bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
     }
     flow.entries.pop_front();
     return true;
+}
+
+PieceCharge RequestScheduler::charge_piece(Flow& flow, uint32_t cost) {
+    PieceCharge charge = get_direction(flow).window.add_piece(flow.flow_class, cost);
+    charge.flow = &flow;
+    charge.was_backlog_open = mutations_.window.has_recent_backlog() || reads_.window.has_recent_backlog();
+    flow.passed_limit_count = 0;
+    flow.waiting_cost -= cost;
+    flow.open_cost += cost;
+    return charge;
 }
 
 void RequestScheduler::resume_overlapping_flows(uint64_t arrival_number) {

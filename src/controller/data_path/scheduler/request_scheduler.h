@@ -28,14 +28,15 @@ public:
 
     void set_volume_limits(const Catalog& catalog);
     bool has_volume_limit(VolumeId volume) const { return limits_.has_volume_limit(volume); }
-    size_t get_flow_count() const { return flows_.size(); }
+    // Counts those with waiting or open pieces.
+    size_t get_flow_count() const { return active_flow_count_; }
     auto count_throttled_requests() const { return limits_.count_throttled_requests(); }
-    // Calls ShardRouter::start_piece for each waiting piece of `request`, now or later.
-    void add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request);
+    // Calls ShardRouter::start_piece for each waiting piece of `request`, at once or later.
+    void add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request, Instant now);
     // Removes the matching requests that have waiting pieces, and returns them in arrival order.
     RequestList remove_requests(const ShardRouter& router, absl::FunctionRef<bool(const RoutedRequest&)> should_remove);
     // Call resume_flows afterwards.
-    void release_charge(const PieceCharge& charge, bool should_record_latency);
+    void release_charge(const PieceCharge& charge, bool should_record_latency, Instant now);
     void refund_piece(const RoutedRequest& request, uint32_t index) { limits_.refund_piece(request, index); }
     // The router may have room again. Pieces start in a deferred callback.
     void resume_flows(const ShardRouter& router, bool is_mutation);
@@ -55,6 +56,9 @@ private:
     };
 
     Direction& get_direction(const Flow& flow) { return flow.key.is_mutation ? mutations_ : reads_; }
+    Flow& assign_flow(ShardRouter& router, RoutedRequest& request);
+    // The path of most requests, which enter no queue. Takes `request` if it returns true.
+    bool try_to_start_directly(Flow& flow, std::shared_ptr<RoutedRequest>& request, Instant now);
     bool is_sparse_without_credit(const Flow& flow);
     uint64_t count_open_sparse_pieces() const;
     // Returns false if only bulk transfers wait, and a surge pauses them. Otherwise the first backlogged flow may
@@ -62,7 +66,8 @@ private:
     bool select_backlogged_flow(Direction& direction, Instant now) const;
     void block_flow(Flow& flow);
     void activate_flow(Flow& flow);
-    void erase_if_idle(const Flow& flow);
+    void erase_idle_flows();
+    void set_window_time(Instant now);
 
     void start_deadline_timer();
     void exempt_overdue_requests();
@@ -74,6 +79,8 @@ private:
     void dispatch_backlogged_flows(Direction& direction, Instant now);
     // If this returns false, `flow` is in `blocked_flows_`, `overlapping_flows_` or `limits_`.
     bool try_to_start_piece(Flow& flow, Instant now);
+    PieceCharge charge_piece(Flow& flow, uint32_t cost);
+    void record_sparse_piece(Flow& flow, uint32_t cost, bool is_burst);
     // Returns true if the client of the next request has closed its connection. Blocked flows are then retried soon.
     bool try_hold_for_close(const Flow& flow, Instant now);
     void resume_overlapping_flows(uint64_t arrival_number);
@@ -81,7 +88,8 @@ private:
 
     Executor& executor_;
     StreamDetector streams_;
-    absl::node_hash_map<FlowKey, Flow> flows_;
+    absl::node_hash_map<FlowKey, Flow> flows_;  // Includes idle ones, which their next request reuses.
+    size_t active_flow_count_ = 0;
     std::vector<uint32_t> burst_credits_;  // In bytes, by the hash of a FlowKey.
     Direction mutations_;
     Direction reads_;
@@ -93,6 +101,7 @@ private:
     WaitingMutations waiting_mutations_;
     SurgeDetector surges_;
     uint64_t next_arrival_number_ = 0;
+    Instant read_arrival_time_;  // Of the last read that found no queue.
     bool is_dispatch_deferred_ = false;
     Instant wake_time_;  // Of `timer_`.
     Timer timer_;

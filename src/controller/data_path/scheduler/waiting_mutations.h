@@ -10,6 +10,7 @@ namespace vdarray {
 
 class WaitingMutations {
 public:
+    bool has_mutations(VolumeId volume) const { return !ranges_.empty() && ranges_.contains(volume); }
     void add_mutation(const Flow::Entry& entry);
     // Ignores a mutation that was not added.
     void remove_mutation(const Flow::Entry& entry);
