@@ -9,7 +9,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kMaxAge = 10s;
-constexpr Duration kDefaultFlushAge = Config::Store().flush_age;
+const Duration kDefaultFlushAge = Config::Store().flush_age;
 
 void expect_no_violation(const std::function<void(Script&)>& steps, Duration flush_age = kDefaultFlushAge) {
     const RunOptions options = make_run_options({.steps = steps, .shard_count = 4, .flush_age = flush_age});
