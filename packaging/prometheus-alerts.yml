@@ -25,6 +25,14 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "One more drive failure in a drive group stalls its writes."}
+      - alert: VdarrayNoSpareLeft
+        expr: >-
+          max by (job) (vdarray_array_available_spares
+          and on (job, instance) vdarray_array_spares > 0
+          and on (job, instance) vdarray_array_serving == 1) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "No spare is left to replace a failed drive. Run `vdarray status`."}
       - alert: VdarrayObjectStoreUnavailable
         expr: >-
           min by (job) (vdarray_array_seconds_until_stall

@@ -14,6 +14,7 @@
 #include "admin/forced_takeover.h"
 #include "admin/health.h"
 #include "admin/holds.h"
+#include "admin/maintenance_api.h"
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
 #include "admin/request_fence.h"
@@ -380,6 +381,7 @@ void add_controller_routes(HttpServer& server, const Config& config, ControllerI
     add_volume_group_routes(server, controller);
     add_snapshot_routes(server, controller);
     add_token_routes(server, controller);
+    add_maintenance_routes(server, controller);
     add_key_rotation_route(server, controller);
     add_secret_rotation_routes(server, config, controller.get_node().get_directory());
     add_traffic_routes(server, controller);

@@ -20,6 +20,7 @@ Result<AdminEndpoints> load_admin_endpoints(const std::filesystem::path& config_
     AdminEndpoints endpoints{.token = *used_token};
     for (const NodeConfig& node : config->controllers) endpoints.urls.push_back(get_admin_url(*config, node));
     for (const NodeConfig& node : config->drives) endpoints.drive_urls[node.name] = get_admin_url(*config, node);
+    for (const NodeConfig& node : config->spares) endpoints.drive_urls[node.name] = get_admin_url(*config, node);
     if (!config->admin.tls_certificate_file.empty()) {
         endpoints.ca_file = config_path.parent_path() / config->admin.tls_certificate_file;
     }

@@ -30,6 +30,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_membership(assessment);
     check_redundancy(assessment);
     check_local_disks(assessment);
+    check_spares(assessment);
     check_restore(assessment);
     check_encryption(assessment);
     check_capacity(assessment);

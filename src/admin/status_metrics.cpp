@@ -14,6 +14,8 @@ constexpr StatusGauge kArrayGauges[] = {
     {"tolerable_controller_failures", "/tolerable_failures/controllers", "Further controllers that can fail."},
     {"tolerable_drive_failures", "/tolerable_failures/drives",
      "Further drives that can fail in the weakest drive group."},
+    {"available_spares", "/available_spare_count", "Spares that can replace a drive."},
+    {"maintenance_remaining_seconds", "/maintenance_remaining_seconds", "Time until announced maintenance expires."},
     {"absent_objects", "/redundancy/absent_object_count", "Live strips that await upload to the bucket."},
     {"lost_strips", "/redundancy/lost_strip_count", "Live strips without a valid copy that could not be rebuilt."},
     {"capacity_bytes", "/capacity/total_bytes", "Capacity for data, without parity."},
@@ -86,6 +88,7 @@ void export_status_metrics(const Json& status, Metrics& metrics) {
             .Set(status["health"] == health);
     }
     export_gauges(kArrayGauges, status, {}, metrics);
+    metrics.get_gauge("array_spares", "Drive nodes without a slot, in any state.").Set(status.at("spares").size());
     export_redundancy(status.at("redundancy"), metrics);
     if (const Json& encryption = status.at("encryption"); !encryption.is_null()) {
         metrics

@@ -7,6 +7,7 @@
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/redundancy.h"
+#include "admin/spare_plan.h"
 #include "admin/stall_estimate.h"
 #include "admin/traffic_report.h"
 #include "common/units.h"
@@ -73,6 +74,7 @@ Json describe_drive(const Config& config, size_t index, const ArrayStatus& statu
         {"state", drive.is_responding ? "up" : "down"},
         {"activity", get_activity(drive, health)},
         {"group", index / kDriveGroupSize},
+        {"slot_generation", status.catalog ? status.catalog->topology.get_slot_generation(index) : 0},
         {"is_member", health.is_member},
         {"can_stop", health.can_stop},
         {"replacement_obstacle", health.replacement_obstacle},
@@ -89,6 +91,18 @@ Json describe_drive(const Config& config, size_t index, const ArrayStatus& statu
         {"object_store", describe_bucket_access(drive.is_responding ? drive.report.object_store : ObjectStoreStatus{})},
         {"repaired_strip_count", disk.repaired_strip_count},
         {"admin_url", get_admin_url(config, config.drives[index])}};
+}
+
+Json describe_spares(const Config& config, const ArrayStatus& status) {
+    constexpr std::array kStateNames = {"available", "replaced", "faulty", "down"};  // By SpareState.
+    Json spares = Json::array();
+    for (const SpareStatus& spare : status.spares) {
+        spares.push_back({{"name", spare.node.name},
+                          {"state", kStateNames.at(static_cast<size_t>(spare.state))},
+                          {"problem", spare.problem},
+                          {"admin_url", get_admin_url(config, spare.node)}});
+    }
+    return spares;
 }
 
 Epoch get_latest_view(const ArrayStatus& status) {
@@ -213,6 +227,10 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"encryption", describe_encryption(config, status, catalog)},
         {"holds", describe_holds(catalog)},
         {"drives", Json::array()},
+        {"spares", describe_spares(config, status)},
+        {"available_spare_count", count_available_spares(status)},
+        {"maintenance_remaining_seconds",
+         std::chrono::ceil<std::chrono::seconds>(status.remaining_maintenance_duration).count()},
         {"shards", Json::array()}};
     for (size_t index = 0; index < kControllerCount; ++index) {
         result["controllers"][index]["single_path_hosts"] = report.single_path_hosts[index];

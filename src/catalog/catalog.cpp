@@ -61,6 +61,7 @@ bool is_topology_well_formed(const Topology& topology, size_t shard_count) {
     const size_t drive_group_count = topology.get_drive_group_count();
     return topology.drives.size() % kDriveGroupSize == 0 && topology.original_drive_group_count > 0 &&
            topology.original_drive_group_count <= drive_group_count && topology.logs.size() == shard_count &&
+           std::ranges::all_of(topology.evicted_drives, [&](size_t drive) { return drive < topology.drives.size(); }) &&
            std::ranges::all_of(topology.logs,
                                [&](const LogLocation& log) { return log.drive_group < drive_group_count; });
 }

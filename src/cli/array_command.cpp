@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/maintenance_window_command.h"
 #include "cli/restore_command.h"
 #include "cli/rotation_commands.h"
 #include "cli/verify_command.h"
@@ -36,6 +37,7 @@ void add_array_command(CLI::App& app) {
     set_action(create, [config_path] { return create_array_from_file(*config_path); });
 
     add_expand_command(parent);
+    add_maintenance_window_command(parent);
     add_restore_command(parent);
     add_hold_commands(parent);
     add_verify_command(parent);

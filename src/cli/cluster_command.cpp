@@ -45,8 +45,14 @@ void add_up_command(CLI::App& parent) {
         ->type_name("COUNT")
         ->check(CLI::IsMember({7, 14, 21, 28, 35, 42, 49, 56}));
     command
-        .add_option("--base-port", options->base_port,
-                    "First of 100 consecutive ports; 200 from 21 drives, 300 from 49. By default, a free range")
+        .add_option("--spare-count", options->spare_count,
+                    "Number of spares [0], including those in use. Raising it starts new ones")
+        ->type_name("COUNT")
+        ->check(CLI::Range(0, 56));
+    command
+        .add_option(
+            "--base-port", options->base_port,
+            "First of 100 consecutive ports; 200 from 15 drives and spares, 300 from 48. By default, a free range")
         ->check(CLI::Range(1, UINT16_MAX));
     command.add_flag("--https", options->is_https,
                      "Put the object store stand-in behind TLS from now on, with a generated certificate");

@@ -62,6 +62,7 @@ Status check_config_file(const std::filesystem::path& path) {
     const Result<Config> config = load_config_file(path);
     RETURN_IF_ERROR(config.status());
     for (const DriveNodeConfig& drive : config->drives) RETURN_IF_ERROR(check_log_path_is_stable(drive));
+    for (const DriveNodeConfig& spare : config->spares) RETURN_IF_ERROR(check_log_path_is_stable(spare));
     const Result<bool> has_files = check_referenced_files(*config, path.parent_path());
     RETURN_IF_ERROR(has_files.status());
     const Result<std::string> key_description = describe_key_file(*config, path.parent_path());
@@ -80,7 +81,7 @@ void add_config_command(CLI::App& app) {
     set_action(*parent.add_subcommand("keys", "List every key with its default and meaning"), [] {
         print_keys<Config>("Array-wide keys");
         print_keys<ControllerNodeConfig>("Keys of a `[[controllers]]` table");
-        print_keys<DriveNodeConfig>("Keys of a `[[drives]]` table");
+        print_keys<DriveNodeConfig>("Keys of a `[[drives]]` or `[[spares]]` table");
         return Status();
     });
 

@@ -25,6 +25,12 @@ Result<Json> get_node_status(const AdminClient& client, const std::string& role,
     for (const Json& node : status->at(role + "s")) {
         if (node.at("name") == name) return node;
     }
+    // A spare holds nothing, so it can always stop or be replaced.
+    for (Json node : role == "drive" ? status->value("spares", Json::array()) : Json::array()) {
+        if (node.at("name") != name) continue;
+        node.update({{"can_stop", true}, {"replacement_obstacle", ""}, {"device_id", nullptr}});
+        return node;
+    }
     return make_error(StatusCode::kNotFound, "the array has no {} {:?}; `vdarray status` shows the names", role, name);
 }
 
@@ -97,16 +103,18 @@ Result<Json> force_takeover(const AdminClient& client, bool may_drop_later_write
     return Json{{"controllers", names}};
 }
 
-// Follows a drive from the moment when it has started on a blank log device until it is full again.
-void follow_replacement(const AdminClient& client, const std::string& name, const Json& old_device_id) {
+// Follows a drive from the moment when it has started on a blank log device until it is full again, or is a spare.
+// Returns true for a spare.
+bool follow_replacement(const AdminClient& client, const std::string& name, const Json& old_device_id) {
     ProgressBar progress;
     for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
         const Result<Json> drive = get_node_status(client, "drive", name);
+        if (drive.ok() && drive->at("state") == "available") return true;
         if (!drive.ok() || drive->at("state") != "up" || drive->at("device_id") == old_device_id) {
             progress.show_progress(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
             continue;
         }
-        if (drive->at("activity") == "none") return;
+        if (drive->at("activity") == "none") return false;
         const double used_bytes = drive->at("disk_used_bytes");
         progress.show_progress(used_bytes / (used_bytes + drive->at("refill_remaining_bytes").get<double>() + 1),
                                format_drive_activity(*drive));
@@ -133,7 +141,7 @@ Status check_failure_budget(const Json& drive) {
                       format_cell(drive.at("replacement_obstacle")));
 }
 
-Status replace_drive(const AdminClient& client, const ArrayTarget& target, const std::string& name) {
+Result<Json> replace_drive(const AdminClient& client, const ArrayTarget& target, const std::string& name) {
     const Result<Json> drive = get_settled_drive_status(client, name);
     RETURN_IF_ERROR(drive.status());
     if (const std::string obstacle = drive->at("replacement_obstacle"); !obstacle.empty()) {
@@ -148,8 +156,9 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
         RETURN_IF_ERROR(stop_cluster_node(target.directory, name));
         RETURN_IF_ERROR(start_cluster_node(target.directory, name, true));
     }
-    follow_replacement(client, name, drive->at("device_id"));
-    return {};
+    Json result{{"name", name}};
+    if (follow_replacement(client, name, drive->at("device_id"))) result["is_spare"] = true;
+    return result;
 }
 
 }  // namespace
@@ -208,10 +217,12 @@ void add_drive_maintenance_commands(CLI::App& parent) {
         "replace", "Check the failure budget, then follow a drive's replacement. With --directory, also carry it out");
     const auto name = add_value<std::string>(replace, "name", "NAME", "Name of the drive");
     const auto request_replacement = [name](const AdminClient& client, const ArrayTarget& target) {
-        return make_node_result(replace_drive(client, target, *name), *name);
+        return replace_drive(client, target, *name);
     };
-    set_api_request(replace, request_replacement,
-                    [name](const Json&) { fmt::print("{} is replaced and refilled.\n", *name); });
+    set_api_request(replace, request_replacement, [name](const Json& result) {
+        fmt::print("{} is replaced and {}.\n", *name,
+                   result.contains("is_spare") ? "available as a spare" : "refilled");
+    });
 }
 
 }  // namespace vdarray

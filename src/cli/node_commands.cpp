@@ -9,8 +9,10 @@
 #include "cli/command.h"
 #include "cli/drive_storage_checks.h"
 #include "cli/node_process.h"
+#include "cli/spare_process.h"
 #include "common/config_file.h"
 #include "common/units.h"
+#include "drive/drive_announcer.h"
 #include "drive/drive_node.h"
 #include "drive/slots/slot_disk.h"
 #include "encryption/key_file.h"
@@ -84,7 +86,8 @@ void check_local_disk_setup(const Status& status) {
 
 [[noreturn]] void run_drive(Config config, const std::filesystem::path& config_path, size_t index) {
     apply_drive_defaults(config, index, detect_node_resources());
-    const DriveNodeConfig& drive = config.drives[index];
+    const DriveNodeConfig& drive = config.get_drive_node(index);
+    const auto restart_process = prepare_drive_restart(config, config_path, drive);
     NodeProcess process(config, config_path, drive, *config.preallocation.drive_memory);
     const NodeThread& background = process.add_background_thread("strips");
     const NodeThread& foreground = process.add_foreground_thread("log", 0);
@@ -107,21 +110,23 @@ void check_local_disk_setup(const Status& status) {
                        std::move(directory_lock).value_or(FileDescriptor()));
     const std::unique_ptr<LocalDiskReader> foreground_reader = local_disk->make_reader(log_reactor);
     warn_if_file_system_is_small(drive.data_directory, config.drive.data_capacity);
-    const auto node = make_drive_node({.config = config,
-                                       .index = index,
-                                       .foreground = foreground.runtime,
-                                       .log_device = *log_device,
-                                       .foreground_reader = *foreground_reader,
-                                       .background = process.add_tls_threads(background),
-                                       .local_disk = *local_disk,
-                                       .on_fatal_error = exit_with_error});
+    const auto node =
+        make_drive_node({.config = config,
+                         .index = index,
+                         .foreground = foreground.runtime,
+                         .log_device = *log_device,
+                         .foreground_reader = *foreground_reader,
+                         .background = process.add_tls_threads(background),
+                         .local_disk = *local_disk,
+                         .on_fatal_error = exit_with_error,
+                         .restart_process = restart_process,
+                         .prepare_spare_disk = std::bind_front(prepare_spare_directory, drive.data_directory)});
     add_node_routes(process.get_admin_server(), process.get_metrics());
     add_secret_rotation_routes(process.get_admin_server(), config, node->get_directory());
     process.run();
 }
 
-template <typename Node>
-void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto load_config, auto run_node) {
+void add_node_options(CLI::App& command, auto list_nodes, auto load_config, auto run_node) {
     struct Options {
         std::string config_path;
         std::string name;
@@ -129,13 +134,13 @@ void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto
     const auto options = std::make_shared<Options>();
     add_config_option(command, options->config_path);
     command.add_option("--name", options->name, "Name of this node in the configuration file")->type_name("NAME");
-    set_action(command, [&command, options, nodes, load_config, run_node]() -> Status {
+    set_action(command, [&command, options, list_nodes, load_config, run_node]() -> Status {
         if (!command.get_subcommands().empty()) return {};
         const std::filesystem::path config_path = std::filesystem::absolute(options->config_path);
         const Result<Config> config = load_config(options->config_path);
         RETURN_IF_ERROR(config.status());
         std::vector<std::string> names;
-        for (const Node& node : (*config).*nodes) {
+        for (const NodeConfig& node : std::invoke(list_nodes, *config)) {
             if (node.name == options->name) run_node(*config, config_path, names.size());
             names.push_back(node.name);
         }
@@ -192,8 +197,9 @@ void add_node_commands(CLI::App& app) {
     add_node_options(controller, &Config::controllers, load_controller_config, run_controller);
     add_controller_maintenance_commands(controller);
     refuse_node_options_before_subcommands(controller);
-    CLI::App& drive = *app.add_subcommand("drive", "Run a drive, or replace one");
-    add_node_options(drive, &Config::drives, load_node_config, run_drive);
+    CLI::App& drive = *app.add_subcommand("drive", "Run a drive or a spare, or replace a drive");
+    const auto list_drive_nodes = [](const Config& config) { return append_spares(config).drives; };
+    add_node_options(drive, list_drive_nodes, load_node_config, run_drive);
     add_drive_maintenance_commands(drive);
     refuse_node_options_before_subcommands(drive);
     add_object_store_command(app);

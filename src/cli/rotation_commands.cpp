@@ -55,7 +55,7 @@ Result<std::vector<LoadedSecret>> load_secret_on_nodes(const AdminClient& client
     const Result<Json> status = client.get_status();
     RETURN_IF_ERROR(status.status());
     std::vector<LoadedSecret> secrets;
-    for (const char* role : {"drives", "controllers"}) {
+    for (const char* role : {"spares", "drives", "controllers"}) {
         for (const Json& node : status->at(role)) {
             const std::string name = node.at("name");
             const std::string url = node.at("admin_url");

@@ -71,6 +71,7 @@ void print_summary(const Json& status) {
         {"Health", status.at("health")},
         {"Can still lose", fmt::format("{} controller(s) and any {} drive(s)", format_cell(tolerable.at("controllers")),
                                        format_cell(tolerable.at("drives")))},
+        {"Spares", fmt::format("{} available", status.value("available_spare_count", 0))},
         {"Capacity", fmt::format("{} used ({}), of which {} was live at the last collection",
                                  format_size_cell(capacity.at("used_bytes")),
                                  format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
@@ -120,12 +121,21 @@ void print_drives(const Json& drives) {
     print_table(table);
 }
 
+void print_spares(const Json& spares) {
+    if (spares.empty()) return;
+    Table table = {{"SPARE", "STATE"}};
+    for (const Json& node : spares) table.push_back({node.at("name"), node.at("state")});
+    fmt::print("\n");
+    print_table(table);
+}
+
 void print_status(const Json& status) {
     print_summary(status);
     fmt::print("\n");
     print_controllers(status.at("controllers"));
     fmt::print("\n");
     print_drives(status.at("drives"));
+    print_spares(status.value("spares", Json::array()));
 }
 
 Result<Json> wait_for_status_field(const AdminClient& client, const char* field, const Json& expected,

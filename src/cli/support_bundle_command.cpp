@@ -34,8 +34,8 @@ std::vector<AdminNode> list_nodes(const AdminClient& client, const Result<Json>&
         for (const auto& [name, url] : client.get_endpoints().drive_urls) nodes.push_back({name, url});
         return nodes;
     }
-    for (const std::string role : {"controllers", "drives"}) {
-        for (const Json& node : status->at(role)) {
+    for (const std::string role : {"controllers", "drives", "spares"}) {
+        for (const Json& node : status->value(role, Json::array())) {
             nodes.push_back({fs::path(node.at("name")).filename(), node.at("admin_url"), role == "controllers"});
         }
     }

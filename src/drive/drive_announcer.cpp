@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "format/log_messages.h"
 #include "io/async.h"
 #include "rpc/handshake.h"
 #include "rpc/node_channels.h"
@@ -12,21 +11,30 @@ namespace {
 
 constexpr Duration kAnnouncementInterval = 500ms;
 
-Task<Status> send_announcement(Runtime runtime, ControllerIndex controller, std::string refusal) {
+Task<Result<AnnounceDrive::Reply>> send_announcement(Runtime runtime, ControllerIndex controller,
+                                                     AnnounceDrive request) {
     const std::shared_ptr<const Config> config = runtime.directory->get_config();
-    const AnnounceDrive request{config->drives[runtime.directory->get_identity().index], std::move(refusal)};
     const auto client =
         co_await connect_channel(runtime, make_controller_channel_options(runtime, *config, controller, 0));
     CO_RETURN_IF_ERROR(client.status());
     const auto response =
         co_await await_with_timeout((*client)->get_channel()->call(request), config->array.failure_timeout);
-    co_return response ? response->status() : absl::DeadlineExceededError("no reply within array.failure_timeout");
+    if (!response) co_return absl::DeadlineExceededError("no reply within array.failure_timeout");
+    CO_RETURN_IF_ERROR(response->status());
+    co_return (*response)->body;
 }
 
-Task<> announce_to_controller(Runtime runtime, ControllerIndex controller) {
+Task<> announce_to_controller(Runtime runtime, ControllerIndex controller, const AnnounceDrive& announcement,
+                              Promise<DriveSlot> new_slot) {
     Status logged_refusal;
     while (true) {
-        const Status status = co_await send_announcement(runtime, controller, {});
+        const NodeIdentity identity = runtime.directory->get_identity();
+        const Result<AnnounceDrive::Reply> reply = co_await send_announcement(runtime, controller, announcement);
+        // A drive that was blank can have become a member since the announcement.
+        if (reply.ok() && reply->new_slot && runtime.directory->get_identity().array_id == identity.array_id)
+            co_return new_slot.set_value(*reply->new_slot);
+        const Status& status = reply.status();
+        const bool is_accepted = reply.ok() && !reply->new_slot && identity.index != kSpareIndex;
         if ((is_handshake_refusal(status) || absl::IsNotFound(status)) && status != logged_refusal) {
             spdlog::warn("{} does not admit this drive: {}",
                          runtime.directory->get_config()->controllers[controller].name, get_message(status));
@@ -34,21 +42,32 @@ Task<> announce_to_controller(Runtime runtime, ControllerIndex controller) {
         }
         do {
             co_await sleep_for(kAnnouncementInterval);
-        } while (status.ok() && runtime.directory->has_running_controller(controller, runtime.executor.get_time()));
+        } while (is_accepted && runtime.directory->has_running_controller(controller, runtime.executor.get_time()));
     }
 }
 
 }  // namespace
 
-Task<> run_announcements(Runtime runtime) {
-    co_await await_either(announce_to_controller(runtime, 0), announce_to_controller(runtime, 1));
+Config append_spares(Config config) {
+    std::ranges::move(std::exchange(config.spares, {}), std::back_inserter(config.drives));
+    return config;
+}
+
+Task<DriveSlot> announce_until_assigned(Runtime runtime, const AnnounceDrive& announcement) {
+    const Promise<DriveSlot> new_slot;
+    TaskScope announcers(runtime.executor);
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller)
+        announcers.spawn(announce_to_controller(runtime, controller, announcement, new_slot));
+    co_return co_await new_slot.get_future();
 }
 
 Task<> announce_refusal(Runtime runtime, Status cause) {
-    std::vector<Task<Status>> announcements;
+    const AnnounceDrive request{runtime.directory->get_config()->drives[runtime.directory->get_identity().index],
+                                std::string(get_message(cause))};
+    std::vector<Task<Result<AnnounceDrive::Reply>>> announcements;
     announcements.reserve(kControllerCount);
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
-        announcements.push_back(send_announcement(runtime, controller, std::string(get_message(cause))));
+        announcements.push_back(send_announcement(runtime, controller, request));
     }
     co_await await_with_timeout(await_all(std::move(announcements)), runtime.directory->get_identity().failure_timeout);
 }

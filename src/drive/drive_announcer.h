@@ -1,16 +1,21 @@
-// A drive's only outgoing connections to controllers. They let a drive change its address, and a duplicate learn that
-// it is one.
+// A drive's only outgoing connections to controllers. They let a drive change its address, a spare get a slot, and
+// a duplicate or a replaced drive learn that it is one.
 #pragma once
 
+#include "format/log_messages.h"
 #include "io/runtime.h"
 #include "io/task.h"
 
 namespace vdarray {
 
-// In both functions, `runtime` has the drive's directory.
+// Returns the configuration for a drive's directory, which lists the spares after the drives.
+Config append_spares(Config config);
+
+// In the next two functions, `runtime` has the drive's directory.
 
 // Announces the drive to each controller until it accepts, and again whenever that controller sends no heartbeats.
-Task<> run_announcements(Runtime runtime);
+// Returns the first new slot that a controller assigns. `announcement` can change meanwhile.
+Task<DriveSlot> announce_until_assigned(Runtime runtime, const AnnounceDrive& announcement);
 // Tells the controllers that answer within array.failure_timeout why the drive refuses to start.
 Task<> announce_refusal(Runtime runtime, Status cause);
 

@@ -15,14 +15,18 @@ DriveOptions attach_directory(DriveOptions options, NodeDirectory& directory) {
     return options;
 }
 
+constexpr Duration kSpareDiskCheckInterval = 10s;
+
 class RunningDrive final : public DriveNode {
 public:
     explicit RunningDrive(const DriveOptions& options)
         : bucket_access_(options, bucket_guard_),
-          directory_(std::make_shared<NodeDirectory>(options.config, ProcessRole::kDrive, options.index,
+          directory_(std::make_shared<NodeDirectory>(append_spares(options.config), ProcessRole::kDrive, options.index,
                                                      options.foreground.random.generate_id(),
                                                      *options.foreground.release)),
           options_(attach_directory(bucket_access_.observe_requests(options), *directory_)),
+          restart_process_(options.restart_process),
+          prepare_spare_disk_(options.prepare_spare_disk),
           metrics_(options_.foreground.metrics),
           disk_(options_.foreground.executor, options_.log_device,
                 [this](Status error) { leave_service(std::move(error)); }),
@@ -30,6 +34,7 @@ public:
           strips_(make_strip_service(options_, bucket_guard_, options.background.object_store)),
           transition_timer_(options_.foreground.executor),
           scope_(options_.foreground.executor) {
+        directory_->set_drive_index(std::nullopt);
         transition_timer_.start(0ns, [this] { scope_.spawn(run()); });
     }
 
@@ -40,23 +45,48 @@ private:
         Status status = co_await start_serving();
         if (absl::IsFailedPrecondition(status)) co_await announce_refusal(options_.foreground, status);
         if (!status.ok()) co_return leave_service(std::move(status));
-        scope_.spawn(run_announcements(options_.foreground));
+        announcement_.node = options_.config.get_drive_node(node_index_);
+        announcement_.slot_generation = device_.get_slot().generation;
+        announcement_.data_capacity = options_.config.drive.data_capacity;
+        announcement_.was_replaced = device_.get_former_slot().has_value();
+        if (device_.get_slot().is_spare()) scope_.spawn(run_spare_disk_checks());
+        scope_.spawn(follow_slot_assignment());
         co_await scrub_log_device(device_);
+    }
+
+    Task<> run_spare_disk_checks() {
+        while (true) {
+            announcement_.local_disk_error = get_message(prepare_spare_disk_(device_.get_former_slot()));
+            co_await sleep_for(kSpareDiskCheckInterval);
+        }
+    }
+
+    Task<> follow_slot_assignment() {
+        const DriveSlot slot = co_await announce_until_assigned(options_.foreground, announcement_);
+        spdlog::info("restarting as {}",
+                     slot.is_spare() ? "a spare" : fmt::format("drive {}, generation {}", slot.index, slot.generation));
+        server_.reset();
+        co_await device_.store_next_slot(slot);
+        restart_process_();
     }
 
     Task<Status> start_serving() {
         CO_RETURN_IF_ERROR(strips_.status());
         const Runtime& runtime = options_.foreground;
         const Instant start_time = runtime.executor.get_time();
-        CO_RETURN_IF_ERROR(co_await device_.open(options_.index, runtime.random,
+        const uint16_t configured_index = node_index_ < options_.config.drives.size() ? node_index_ : kSpareIndex;
+        CO_RETURN_IF_ERROR(co_await device_.open(configured_index, runtime.random,
                                                  std::bind_front(&NodeDirectory::raise_feature_version, directory_)));
+        // The background thread reads the index only once it has admitted a client, or has received the array id.
+        options_.index = device_.get_slot().index;
+        directory_->set_drive_index(options_.index);
         spdlog::info("opened log device {:016x} of array {:016x} in {} ms: {} of {} bytes in use", device_.get_log_id(),
                      device_.get_array_id(), (runtime.executor.get_time() - start_time) / 1ms, device_.get_used_bytes(),
                      device_.get_capacity_bytes());
         service_.emplace(runtime, options_.index, device_, metrics_, **strips_, bucket_access_);
 
         Result<std::unique_ptr<ChannelServer>> server = make_channel_server(
-            runtime, make_drive_channel_options(runtime, options_.config, options_.index, TrafficClass::kLowLatency),
+            runtime, make_drive_channel_options(runtime, options_.config, node_index_, TrafficClass::kLowLatency),
             *service_);
         CO_RETURN_IF_ERROR(server.status());
         server_ = *std::move(server);
@@ -75,6 +105,10 @@ private:
     DriveBucketAccess bucket_access_;
     std::shared_ptr<NodeDirectory> directory_;
     DriveOptions options_;
+    const size_t node_index_ = options_.index;
+    decltype(DriveOptions::restart_process) restart_process_;
+    decltype(DriveOptions::prepare_spare_disk) prepare_spare_disk_;
+    AnnounceDrive announcement_;
     LogMetrics metrics_;
     FailStopDisk disk_;
     LogDevice device_;

@@ -50,7 +50,7 @@ LogDevice::Shard& LogDevice::get_shard(ShardId shard) {
     return shards_.try_emplace(shard, executor_, disk_, shard).first->second;
 }
 
-Task<Status> LogDevice::open(uint32_t drive_index, Random& random,
+Task<Status> LogDevice::open(uint16_t drive_index, Random& random,
                              std::function<Status(FeatureVersion)> accept_feature_version) {
     if (disk_.get_size() < kLogRingOffset + kMinLogRingSize) {
         co_return make_error(StatusCode::kFailedPrecondition,
@@ -60,9 +60,10 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random,
     const Status recovery = co_await load_superblock(drive_index, random);
     if (absl::IsFailedPrecondition(recovery)) co_return recovery;
     if (accept_feature_version) CO_RETURN_IF_ERROR(accept_feature_version(superblock_.feature_version));
-    if (!recovery.ok()) format(recovery, drive_index, random);
+    if (!recovery.ok()) format(recovery, {drive_index}, random);
+    const bool is_blank = !recovery.ok() || apply_next_slot(drive_index, random);
     CO_RETURN_IF_ERROR(co_await lease_.acquire(superblock_));
-    if (recovery.ok()) CO_RETURN_IF_ERROR(co_await recover(random));
+    if (!is_blank) CO_RETURN_IF_ERROR(co_await recover(random));
     superblock_.disk_id = disk_.get_properties().disk_id;
     ++superblock_.boot_number;
     superblock_.durable_position = superblock_.boot_position;
@@ -75,8 +76,27 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random,
     co_return Status();
 }
 
+bool LogDevice::apply_next_slot(uint16_t drive_index, Random& random) {
+    const DriveSlot slot = get_slot();
+    // The configuration file can list an unused spare as a drive.
+    const bool is_unused_spare = slot.is_spare() && !superblock_.former_slot;
+    const DriveSlot next_slot =
+        std::exchange(superblock_.next_slot, {}).value_or(is_unused_spare ? DriveSlot{drive_index} : slot);
+    superblock_.slot_generation = next_slot.generation;
+    if (next_slot.index == slot.index) return false;
+    const FormerSlot former_slot{superblock_.array_id, slot.index};
+    format({}, next_slot, random);
+    if (next_slot.is_spare()) superblock_.former_slot = former_slot;
+    return true;
+}
+
+Task<> LogDevice::store_next_slot(DriveSlot slot) {
+    superblock_.next_slot = slot;
+    return stored_superblock_.wait_until_durable(store_superblock());
+}
+
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
-Task<Status> LogDevice::load_superblock(uint32_t drive_index, Random& random) {
+Task<Status> LogDevice::load_superblock(uint16_t drive_index, Random& random) {
     Future<Status> signature_check = start_task(scope_, check_no_foreign_signature(disk_));
     Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
     CO_RETURN_IF_ERROR(co_await signature_check);
@@ -105,7 +125,7 @@ Task<Status> LogDevice::recover(Random& random) {
         metadata_damage.Update(status);
     }
     if (get_array_id() == 0 && !metadata_damage.ok()) {  // The fragments belong to no known array.
-        format(metadata_damage, superblock_.drive_index, random);
+        format(metadata_damage, get_slot(), random);
         co_return Status();
     }
     co_await repair_metadata(0ns);
@@ -171,9 +191,10 @@ bool LogDevice::has_copied_catalog() {
     return root && std::ranges::count(superblock_.copied_log_ids, root->members[slot].log_id) > 0;
 }
 
-Status LogDevice::validate_superblock(uint32_t drive_index) const {
+Status LogDevice::validate_superblock(uint16_t drive_index) const {
     constexpr LogPosition kMaxPosition = LogPosition{1} << 62;
-    if (superblock_.drive_index != drive_index) {
+    const bool is_index_configured = drive_index != kSpareIndex && !get_slot().is_spare() && get_slot().generation == 0;
+    if (is_index_configured && superblock_.drive_index != drive_index) {
         return make_error(StatusCode::kFailedPrecondition,
                           "the log device belongs to drive index {}, and this drive has index {}; correct log_path or "
                           "the order of the drives in the configuration file",
@@ -212,7 +233,7 @@ Task<Status> LogDevice::load_shard(ShardId id) {
 }
 
 // The new ring key and the empty shard list invalidate all earlier contents, so only the superblock is written.
-void LogDevice::format(const Status& cause, uint32_t drive_index, Random& random) {
+void LogDevice::format(const Status& cause, DriveSlot slot, Random& random) {
     if (absl::IsDataLoss(cause)) {
         spdlog::error("the log device is corrupt and is reformatted as a blank one: {}", get_message(cause));
         metrics_.corruptions.Increment();
@@ -220,11 +241,12 @@ void LogDevice::format(const Status& cause, uint32_t drive_index, Random& random
     }
     shards_.clear();
     superblock_ = {.log_id = random.generate_id(),
-                   .drive_index = drive_index,
+                   .drive_index = slot.index,
                    .ring_size = (disk_.get_size() - kLogRingOffset) / kBlockSize * kBlockSize,
                    .ring_key = random.generate_id(),
                    .lock_id = disk_.get_properties().lock_id};
     superblock_.device_id = superblock_.log_id;
+    superblock_.slot_generation = slot.generation;
 }
 
 void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root> root) {
@@ -238,8 +260,8 @@ void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root>
         superblock_.array_id = root->array_id;
         metadata.root = std::move(root);
     }
-    metadata.log = {superblock_.log_id,   superblock_.drive_index, superblock_.ring_size,
-                    superblock_.ring_key, superblock_.device_id,   superblock_.disk_id};
+    metadata.log = {superblock_.log_id,    superblock_.drive_index, superblock_.ring_size,      superblock_.ring_key,
+                    superblock_.device_id, superblock_.disk_id,     superblock_.slot_generation};
     shard.stored_metadata.store_value(encode(metadata));
 }
 

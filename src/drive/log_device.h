@@ -19,8 +19,14 @@ public:
 
     // Recovers the device, or formats it if it is blank or has lost all its metadata. Must succeed before any other
     // call. If `accept_feature_version` refuses the stored version, the device is left unchanged.
-    Task<Status> open(uint32_t drive_index, Random& random,
+    // `drive_index` is that of the configuration file, or kSpareIndex. An assigned slot overrides it.
+    Task<Status> open(uint16_t drive_index, Random& random,
                       std::function<Status(FeatureVersion)> accept_feature_version = {});
+
+    DriveSlot get_slot() const { return {static_cast<uint16_t>(superblock_.drive_index), superblock_.slot_generation}; }
+    const std::optional<FormerSlot>& get_former_slot() const { return superblock_.former_slot; }
+    // Takes effect at the next open(), which formats the device unless the index stays the same.
+    Task<> store_next_slot(DriveSlot slot);
 
     uint64_t get_log_id() const { return superblock_.log_id; }
     const std::vector<uint64_t>& get_former_log_ids() const { return superblock_.former_log_ids; }
@@ -96,16 +102,18 @@ private:
     };
 
     Shard& get_shard(ShardId shard);
-    Task<Status> load_superblock(uint32_t drive_index, Random& random);
+    Task<Status> load_superblock(uint16_t drive_index, Random& random);
     Task<Status> recover(Random& random);
-    Status validate_superblock(uint32_t drive_index) const;
+    Status validate_superblock(uint16_t drive_index) const;
     Task<Status> load_shard(ShardId id);
     LogHead get_external_head() const;
     // Returns the previous id.
     uint64_t replace_log_id(Random& random);
     void record_corruption(const Status& damage, Random& random);
     void record_copy(Random& random);
-    void format(const Status& cause, uint32_t drive_index, Random& random);
+    void format(const Status& cause, DriveSlot slot, Random& random);
+    // Returns true if it has formatted the device.
+    bool apply_next_slot(uint16_t drive_index, Random& random);
     MirroredValue::Generation store_superblock();
     Task<> run_trim(ShardId id);
     Task<> store_positions();

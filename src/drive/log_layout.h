@@ -34,6 +34,14 @@ using LogPosition = uint64_t;
 
 constexpr size_t kMaxFormerLogIdCount = 4;
 
+// Names the strips that a replaced drive has left on its local disk.
+struct FormerSlot {
+    ArrayId array_id = 0;
+    uint16_t drive_index = 0;
+
+    VDARRAY_FIELDS(array_id, drive_index)
+};
+
 struct Superblock {
     uint64_t log_id = 0;
     uint32_t drive_index = 0;
@@ -59,12 +67,16 @@ struct Superblock {
     uint64_t log_generation = 0;           // Rises with each change of `log_id`.
     std::vector<uint64_t> copied_log_ids;  // See Fence::Reply.
     BeaconSerialNumbers beacon_serial_numbers{};
+    uint32_t slot_generation = 0;                             // With `drive_index`, the DriveSlot.
+    std::optional<DriveSlot> next_slot;                       // The next boot formats the device for it.
+    std::optional<FormerSlot> former_slot;                    // Only of a spare.
     FeatureVersion feature_version = kUnknownFeatureVersion;  // The drive uses no format of a later one.
 
     VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
                           durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
                           intact_fragment_count, former_log_ids, array_id, watermarks, kSinceVersion4, device_id,
-                          disk_id, log_generation, copied_log_ids, beacon_serial_numbers, feature_version)
+                          disk_id, log_generation, copied_log_ids, beacon_serial_numbers, slot_generation, next_slot,
+                          former_slot, feature_version)
 };
 
 // The members of the superblock that cannot be derived from the ring.
@@ -75,8 +87,9 @@ struct LogIdentity {
     uint64_t ring_key = 0;
     uint64_t device_id = 0;
     uint64_t disk_id = 0;
+    uint32_t slot_generation = 0;
 
-    VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, kSinceVersion4, device_id, disk_id)
+    VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, kSinceVersion4, device_id, disk_id, slot_generation)
 };
 
 // The contents of a shard's region.

@@ -36,11 +36,12 @@ Task<std::optional<Superblock>> read_shard_regions(FailStopDisk& disk) {
         if (absl::IsNotFound(metadata.status()) || (metadata.ok() && metadata->log.ring_key == 0)) continue;
         shards.push_back(get_region_shard(index));
         if (!metadata.ok()) continue;
-        const auto& [log_id, drive_index, ring_size, ring_key, device_id, disk_id] = metadata->log;
+        const auto& [log_id, drive_index, ring_size, ring_key, device_id, disk_id, slot_generation] = metadata->log;
         if (!superblock) superblock = Superblock{log_id, drive_index, ring_size, ring_key};
         if (superblock->ring_key != ring_key) co_return std::nullopt;
         if (superblock->log_id != log_id) superblock->log_id = 0;
         superblock->device_id = device_id;
+        superblock->slot_generation = std::max(superblock->slot_generation, slot_generation);
         if (disk_id != 0) superblock->disk_id = disk_id;
     }
     if (superblock) superblock->shards = std::move(shards);

@@ -101,8 +101,8 @@ void apply_controller_defaults(Config& config, size_t index, const NodeResources
 }
 
 void apply_drive_defaults(Config& config, size_t index, const NodeResources& resources) {
-    const NodeResources dedicated = get_dedicated_resources(config, config.drives[index], resources);
-    choose_polling(config.io, config.drives[index], dedicated.cpus, 1, index);
+    const NodeResources dedicated = get_dedicated_resources(config, config.get_drive_node(index), resources);
+    choose_polling(config.io, config.get_drive_node(index), dedicated.cpus, 1, index);
     std::optional<uint64_t>& memory = config.preallocation.drive_memory;
     memory = memory.value_or(std::min(kDriveWorkingMemory, dedicated.memory_bytes / 4));
 }

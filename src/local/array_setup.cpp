@@ -96,7 +96,7 @@ Result<Config> load_controller_config(const std::filesystem::path& path) {
 }
 
 void run_announce_refusal(const Config& config, size_t drive, const Status& cause) {
-    const auto directory = std::make_shared<NodeDirectory>(config, ProcessRole::kDrive, drive, 0);
+    const auto directory = std::make_shared<NodeDirectory>(append_spares(config), ProcessRole::kDrive, drive, 0);
     const auto announce = [&](Runtime runtime) {
         runtime.directory = directory.get();
         return await_completion(announce_refusal(runtime, cause));

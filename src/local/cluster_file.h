@@ -25,7 +25,7 @@ struct ClusterNode {
     uint16_t nbd_port = 0;       // Controllers.
     uint16_t nvme_port = 0;      // Controllers.
     uint16_t s3_port = 0;        // The object store.
-    size_t drive_group = 0;      // Drives.
+    int drive_group = 0;         // Drives, as the configuration file lists them. -1 for a spare.
     std::string log_path;        // Drives.
     std::string data_directory;  // Drives and the object store.
 };
@@ -36,7 +36,7 @@ struct ClusterFile {
     bool has_fixed_ports = false;    // --base-port was given, so the array never moves to other ports by itself.
     std::vector<int> cpus;           // The affinity mask for which the nodes' CPUs were chosen.
     std::vector<int> client_cpus;    // Left free for a load generator. Empty if nodes are not pinned.
-    std::vector<ClusterNode> nodes;  // The controllers, the drives, then the object store.
+    std::vector<ClusterNode> nodes;  // The controllers, the drives, the spares, then the object store.
 };
 
 // The other files of a local array.

@@ -19,7 +19,7 @@ std::string get_stand_in_url(uint16_t port, bool is_https) {
 // Derives cluster.nodes from the configuration, and keeps the processes.
 void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
     std::vector<ClusterNode> nodes;
-    nodes.reserve(plan.config.controllers.size() + plan.config.drives.size() + 1);
+    nodes.reserve(plan.config.controllers.size() + plan.config.drives.size() + plan.config.spares.size() + 1);
     for (const ControllerNodeConfig& node : plan.config.controllers) {
         nodes.push_back({.name = node.name,
                          .role = NodeRole::kController,
@@ -27,24 +27,28 @@ void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
                          .nbd_port = node.nbd_port,
                          .nvme_port = node.nvme_port});
     }
-    for (size_t index = 0; index < plan.config.drives.size(); ++index) {
-        const DriveNodeConfig& node = plan.config.drives[index];
-        nodes.push_back({.name = node.name,
-                         .role = NodeRole::kDrive,
-                         .admin_port = node.admin_port,
-                         .drive_group = index / kDriveGroupSize,
-                         .log_path = plan.directory / node.log_path,
-                         .data_directory = plan.directory / node.data_directory});
+    for (size_t index = 0; index < plan.config.drives.size() + plan.config.spares.size(); ++index) {
+        const DriveNodeConfig& node = plan.config.get_drive_node(index);
+        nodes.push_back(
+            {.name = node.name,
+             .role = NodeRole::kDrive,
+             .admin_port = node.admin_port,
+             .drive_group = index < plan.config.drives.size() ? static_cast<int>(index / kDriveGroupSize) : -1,
+             .log_path = plan.directory / node.log_path,
+             .data_directory = plan.directory / node.data_directory});
     }
     nodes.push_back({.name = kObjectStoreName,
                      .role = NodeRole::kObjectStore,
                      .s3_port = s3_port,
                      .data_directory = plan.directory / kObjectStoreName});
-    // Drives can have been appended, and the object store is last.
-    for (size_t index = 0; index + 1 < std::min(nodes.size(), plan.cluster.nodes.size()); ++index) {
-        nodes[index].process = plan.cluster.nodes[index].process;
+    // Nodes can have been renamed, and drives and spares appended to their lists.
+    const auto get_list_key = [](const ClusterNode& node) { return std::pair(node.role, node.drive_group < 0); };
+    std::multimap<std::pair<NodeRole, bool>, ProcessId> processes;
+    for (const ClusterNode& node : plan.cluster.nodes) processes.emplace(get_list_key(node), node.process);
+    for (ClusterNode& node : nodes) {
+        const auto [first, last] = processes.equal_range(get_list_key(node));
+        if (first != last) node.process = processes.extract(first).mapped();
     }
-    if (!plan.cluster.nodes.empty()) nodes.back().process = plan.cluster.nodes.back().process;
     plan.cluster.nodes = std::move(nodes);
 }
 
@@ -140,10 +144,40 @@ Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settin
     return validate_config(plan.config);
 }
 
-// The new drives get the ports and CPUs that they would have in a new array. The other nodes keep theirs.
-Status add_drives(ClusterPlan& plan, size_t drive_count) {
+void add_local_spares(Config& config, size_t spare_count) {
+    for (size_t index = config.spares.size(); index < spare_count; ++index) {
+        DriveNodeConfig& spare = config.spares.emplace_back();
+        spare.name = fmt::format("spare-{:02}", index);
+        spare.log_path = spare.name + "/log";
+        spare.data_directory = spare.name + "/data";
+    }
+}
+
+// Spares follow the drives in a new array, so the spares of `current` can have the ports of new drives. Gives the new
+// nodes of `expanded` those of its ports that no node of `current` uses.
+void reassign_used_ports(Config& expanded, const Config& current) {
+    std::vector<DriveNodeConfig> port_sources(expanded.drives.begin() + std::ssize(current.drives),
+                                              expanded.drives.end());
+    std::ranges::copy(expanded.spares, std::back_inserter(port_sources));
+    std::erase_if(port_sources, [&](const DriveNodeConfig& node) {
+        return std::ranges::count(current.spares, node.log_port, &DriveNodeConfig::log_port) > 0;
+    });
+    auto source = port_sources.begin();
+    for (const auto new_nodes : {std::span(expanded.drives).subspan(current.drives.size()),
+                                 std::span(expanded.spares).subspan(current.spares.size())}) {
+        for (DriveNodeConfig& node : new_nodes) {
+            std::tie(node.admin_port, node.log_port, node.bulk_port) =
+                std::tie(source->admin_port, source->log_port, source->bulk_port);
+            ++source;
+        }
+    }
+}
+
+// The new nodes get the ports and CPUs that they would have in a new array. The other nodes keep theirs.
+Status add_drives(ClusterPlan& plan, size_t drive_count, size_t spare_count) {
     Config expanded = plan.config;
     add_local_drives(expanded, drive_count);
+    add_local_spares(expanded, spare_count);
     const uint16_t base_port = plan.config.controllers.front().nbd_port;
     // Release 0.1.0 gave the whole first port block to an array of one drive group, so the next group's ports are
     // taken.
@@ -152,9 +186,12 @@ Status add_drives(ClusterPlan& plan, size_t drive_count) {
     RETURN_IF_ERROR(check_base_port(expanded, base_port));
     assign_ports(expanded, base_port);
     expanded.drives.erase(expanded.drives.begin(), expanded.drives.begin() + skipped_count);
+    reassign_used_ports(expanded, plan.config);
     assign_cpus(expanded, plan.cluster.cpus);
     std::vector<DriveNodeConfig>& drives = plan.config.drives;
     drives.insert(drives.end(), expanded.drives.begin() + std::ssize(drives), expanded.drives.end());
+    std::vector<DriveNodeConfig>& spares = plan.config.spares;
+    spares.insert(spares.end(), expanded.spares.begin() + std::ssize(spares), expanded.spares.end());
     update_nodes(plan, get_s3_port(plan));
     return {};
 }
@@ -178,9 +215,9 @@ Result<ClusterPlan> make_initial_plan(const ClusterOptions& options) {
     const Result<bool> is_new = is_new_directory(options.directory);
     RETURN_IF_ERROR(is_new.status());
     if (!*is_new) return load_cluster_plan(options.directory);
-    return ClusterPlan{fs::canonical(options.directory),
-                       make_local_config(*profile, options.drive_count.value_or(kDefaultDriveCount)),
-                       {.profile = profile->name}};
+    Config config = make_local_config(*profile, options.drive_count.value_or(kDefaultDriveCount));
+    add_local_spares(config, options.spare_count.value_or(0));
+    return ClusterPlan{fs::canonical(options.directory), std::move(config), {.profile = profile->name}};
 }
 
 }  // namespace
@@ -228,8 +265,14 @@ Result<ClusterPlan> make_cluster_plan(const ClusterOptions& options) {
                           "{} has {} drives, and none can be removed; omit --drive-count {}, or use another directory",
                           plan->directory.string(), plan->config.drives.size(), *options.drive_count);
     }
+    if (options.spare_count && *options.spare_count < plan->config.spares.size()) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} has {} spares, which may be in use as drives; omit --spare-count {}, or raise it",
+                          plan->directory.string(), plan->config.spares.size(), *options.spare_count);
+    }
     const bool is_running = plan->list_stopped_nodes().size() < plan->cluster.nodes.size();
-    if (options.drive_count > plan->config.drives.size()) RETURN_IF_ERROR(add_drives(*plan, *options.drive_count));
+    if (options.drive_count > plan->config.drives.size() || options.spare_count > plan->config.spares.size())
+        RETURN_IF_ERROR(add_drives(*plan, options.drive_count.value_or(0), options.spare_count.value_or(0)));
     RETURN_IF_ERROR(choose_ports(*plan, options.base_port, is_running));
     if (options.is_https) RETURN_IF_ERROR(enable_https(*plan, is_running));
     RETURN_IF_ERROR(configure_nodes(*plan, options.settings, is_running));

@@ -15,6 +15,7 @@ struct ClusterOptions {
     std::optional<uint16_t> base_port;
     std::vector<std::string> settings;  // For apply_setting.
     bool is_https = false;
+    std::optional<size_t> spare_count;
 };
 
 struct ClusterPlan {

@@ -161,6 +161,9 @@ Status check_service(const ClusterPlan& plan, const AdminClient& client, bool is
         if (health == "stalled" || (health == "degraded" && !is_degraded_accepted)) {
             return make_error(StatusCode::kUnavailable, "{}", status->at("problems")[0].value("description", ""));
         }
+        const auto is_down = [](const Json& spare) { return spare.at("state") == "down"; };
+        if (!is_degraded_accepted && std::ranges::any_of(status->value("spares", Json::array()), is_down))
+            return make_error(StatusCode::kUnavailable, "a spare has not announced itself to {}", node.name);
         if (!is_port_listening({node.host, node.nbd_port}) || !is_port_listening({node.host, node.nvme_port})) {
             return make_error(StatusCode::kUnavailable, "{} has not opened its client ports", node.name);
         }

@@ -45,11 +45,12 @@ bool is_block_free(uint16_t base_port) {
 }  // namespace
 
 uint16_t count_ports(const Config& config) {
-    const size_t added_count = std::max(config.drives.size(), kFirstBlockDriveCount) - kFirstBlockDriveCount;
+    const size_t added_count =
+        std::max(config.drives.size(), kFirstBlockDriveCount) - kFirstBlockDriveCount + config.spares.size();
     return kPortBlockSize + round_up(kPortsPerDrive * added_count, kPortBlockSize);
 }
 
-// No port depends on the number of drives, so that a running array can get more.
+// The first block does not depend on the number of drives, so that a running array can get more.
 uint16_t assign_ports(Config& config, uint16_t base_port) {
     const size_t drive_count = config.drives.size();
     config.drives.resize(std::max(drive_count, kFirstBlockDriveCount));
@@ -67,7 +68,8 @@ uint16_t assign_ports(Config& config, uint16_t base_port) {
     const uint16_t peer_port_count = (base_port + kPortBlockSize - port) / kControllerCount;
     for (ControllerNodeConfig& node : config.controllers) node.peer_port = std::exchange(port, port + peer_port_count);
     port = base_port + kPortBlockSize;
-    for (DriveNodeConfig& node : std::span(config.drives).subspan(kFirstBlockDriveCount)) {
+    for (size_t index = kFirstBlockDriveCount; index < config.drives.size() + config.spares.size(); ++index) {
+        DriveNodeConfig& node = config.get_drive_node(index);
         for (uint16_t* drive_port : {&node.admin_port, &node.log_port, &node.bulk_port}) *drive_port = port++;
     }
     config.drives.resize(drive_count);

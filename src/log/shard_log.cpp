@@ -268,8 +268,15 @@ SlotMask ShardLog::get_vacant_slots() const {
     return slots;
 }
 
+// An eviction is suspended while the other members are too few for writes, as the catalog may be unable to cancel it.
+SlotMask ShardLog::get_evicted_slots() const {
+    const SlotMask slots = runtime_.directory->get_evicted_slots(drives_.get_index());
+    return slots != 0 && count_slots(queue_.get_voters() & ~slots) >= kFenceQuorum ? slots : 0;
+}
+
 SlotMask ShardLog::get_candidate_slots() const {
-    return drives_.get_slots_of_array(get_root().array_id) & ~drives_.get_live_members(get_root().members);
+    return drives_.get_slots_of_array(get_root().array_id) & ~drives_.get_live_members(get_root().members) &
+           ~get_evicted_slots();
 }
 
 // Consecutive roots differ in one slot. After a flush, that slot is vacant in one of them. A slot whose drive fails
@@ -277,7 +284,7 @@ SlotMask ShardLog::get_candidate_slots() const {
 Task<> ShardLog::run_member_replacement() {
     co_await sleep_for(0ns);  // The listener may still be under construction.
     while (true) {
-        while (const SlotMask candidates = get_candidate_slots()) {
+        while (const SlotMask candidates = get_candidate_slots() | (get_evicted_slots() & ~get_vacant_slots())) {
             if (const SlotMask vacant_candidates = candidates & get_vacant_slots()) {
                 const size_t slot = std::countr_zero(vacant_candidates);
                 co_await commit_member(slot, drives_.get_report(slot).member);
@@ -285,7 +292,7 @@ Task<> ShardLog::run_member_replacement() {
                 co_await replace_members(candidates);
             }
         }
-        co_await drives_.get_changed().wait();
+        co_await drives_.get_updated().wait();
     }
 }
 
@@ -319,7 +326,8 @@ Task<> ShardLog::flush_or_readmit() {
 
 // A duplicate can have answered for a member that was only silent.
 void ShardLog::reinstate_returned_members() {
-    const SlotMask returned_slots = retired_slots_ & drives_.get_live_members(get_root().members);
+    const SlotMask returned_slots =
+        retired_slots_ & drives_.get_live_members(get_root().members) & ~get_evicted_slots();
     retired_slots_ &= ~returned_slots;
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(returned_slots, slot)) queue_.set_member(slot, get_root().members[slot]);

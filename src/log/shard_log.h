@@ -61,6 +61,8 @@ public:
     // When a drive last reported a new or running verification.
     Instant get_last_verification_time() const { return last_verification_time_; }
     SlotMask get_live_members() const { return queue_.get_voters(); }
+    // The evicted slots on which no record or root depends any more. See Topology::evicted_drives.
+    SlotMask get_vacated_slots() const { return get_evicted_slots() & get_vacant_slots(); }
     SlotMask get_slow_members() const { return batcher_.get_slow_slots() & get_live_members(); }
 
     bool has_inherited_records() const { return get_root().checkpoint.flushed_sequence < last_recovered_sequence_; }
@@ -116,7 +118,8 @@ private:
     double compute_backpressure() const;
     bool can_admit_drives() const;
     SlotMask get_vacant_slots() const;
-    // The slots whose drive responds but is not the member.
+    SlotMask get_evicted_slots() const;
+    // The slots whose drive responds, but is neither the member nor evicted.
     SlotMask get_candidate_slots() const;
     Task<> run_member_replacement();
     Task<> replace_members(SlotMask slots);

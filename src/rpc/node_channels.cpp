@@ -1,5 +1,7 @@
 #include "rpc/node_channels.h"
 
+#include "format/drive_slot.h"
+
 namespace vdarray {
 namespace {
 
@@ -19,6 +21,13 @@ ChannelOptions make_channel_options(const Runtime& runtime, const Config& config
 ChannelOptions make_drive_channel_options(const Runtime& runtime, const Config& config, size_t drive,
                                           TrafficClass traffic_class) {
     return make_channel_options(runtime, config, {ProcessRole::kDrive, drive}, traffic_class);
+}
+
+ChannelOptions make_spare_channel_options(const Runtime& runtime, const Config& config, const DriveNodeConfig& spare) {
+    ChannelOptions options = make_drive_channel_options(runtime, config, kSpareIndex, TrafficClass::kLowLatency);
+    options.address = {spare.host, spare.log_port};
+    options.server_name = spare.name;
+    return options;
 }
 
 ChannelOptions make_controller_channel_options(const Runtime& runtime, const Config& config, ControllerIndex controller,

@@ -13,6 +13,8 @@ constexpr size_t kPathProbeSize = 10 * kKiB;
 // its settings and all addresses from `config`.
 ChannelOptions make_drive_channel_options(const Runtime& runtime, const Config& config, size_t drive,
                                           TrafficClass traffic_class);
+// For connect_channel, to the log port of a drive node that has no slot.
+ChannelOptions make_spare_channel_options(const Runtime& runtime, const Config& config, const DriveNodeConfig& spare);
 ChannelOptions make_controller_channel_options(const Runtime& runtime, const Config& config, ControllerIndex controller,
                                                size_t port_offset);
 

@@ -128,12 +128,13 @@ class Cluster:
     def run_json(self, *arguments):
         return json.loads(self.run_cli(*arguments, "--json").stdout)
 
-    def start(self, settings=None, profile="dev", drive_count=None):
+    def start(self, settings=None, profile="dev", drive_count=None, spare_count=None):
         """Runs `cluster up`, which starts the stopped nodes. settings maps configuration keys to values."""
         self.check_no_node_crashed()
         is_new = not self.directory.exists()
         assignments = [f"--set={key}={value}" for key, value in (settings or {}).items()]
         assignments += [f"--drive-count={drive_count}"] if drive_count else []
+        assignments += [f"--spare-count={spare_count}"] if spare_count else []
         self.run_cli("cluster", "up", "--profile", profile, "--base-port", self.base_port, *assignments)
         self._stopped_nodes.clear()
         if is_new:

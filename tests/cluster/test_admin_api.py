@@ -62,6 +62,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         "retireSecrets": {"secret_id": "unknown"},
         "createToken": {"name": "example"},
         "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
+        "startMaintenance": {"duration_seconds": 60},
         "changeVolume": {"iops_limit": 10},
         "changeHost": {"multi_conn": True},
         "clearNbdSessions": {"client": "example"},

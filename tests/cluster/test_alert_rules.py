@@ -16,6 +16,8 @@ HEALTHY_VALUES = {
     ("array_health", 'health="stalled"'): 0,
     ("array_health", 'health="degraded"'): 0,
     ("array_tolerable_drive_failures", ""): 2,
+    ("array_spares", ""): 2,
+    ("array_available_spares", ""): 1,
     ("array_object_store_lag_seconds", ""): 90,
     ("array_restore_point_stale", ""): 0,
     ("array_object_store_unavailable", ""): 0,
@@ -41,6 +43,7 @@ FAULTY_VALUES = {
     "VdarrayDegraded": {("array_health", 'health="degraded"'): 1},
     "VdarrayNoControllerServing": {("array_serving", ""): 0},
     "VdarrayDriveBudgetExhausted": {("array_tolerable_drive_failures", ""): 0},
+    "VdarrayNoSpareLeft": {("array_available_spares", ""): 0},
     "VdarrayObjectStoreUnavailable": {("array_object_store_unavailable", ""): 1,
                                       ("array_node_object_store_failing", NODE): 1},
     "VdarrayObjectStoreLagging": {("array_restore_point_stale", ""): 1},
@@ -94,6 +97,10 @@ def expect_firing_alerts(tmp_path, values_by_controller, expected_alerts):
 @pytest.mark.parametrize("alert", [rule["alert"] for rule in RULES])
 def test_fault_raises_one_alert_for_one_array(tmp_path, alert):
     expect_firing_alerts(tmp_path, [FAULTY_VALUES[alert]] * 2, [alert])
+
+
+def test_array_without_spares_raises_nothing(tmp_path):
+    expect_firing_alerts(tmp_path, [{("array_spares", ""): 0, ("array_available_spares", ""): 0}] * 2, [])
 
 
 def test_healthy_array_does_not_hide_one_that_is_down(tmp_path):

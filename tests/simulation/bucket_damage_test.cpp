@@ -37,7 +37,7 @@ TEST(BucketDamageTest, OldLogDevicesAreRefusedOnceTheBucketReturns) {
 // The catalog and shard 1 do not change, so only shard 0 shows that the devices are old.
 TEST(BucketDamageTest, CurrentLogDevicesServeAfterOldOnesWereRefused) {
     const auto steps = [](Script& script) {
-        std::deque<SimulatedDrive>& drives = script.scenario.array.drives;
+        auto& drives = script.scenario.array.drives;
         std::vector<decltype(SimulatedDevice::contents)> other_contents;
         other_contents.reserve(drives.size());
         script.wait_for(5s);

@@ -66,7 +66,7 @@ void restart_a_drive_between_two_increments(Script& script) {
 
 void give_a_drive_the_files_of_another(Script& script) {
     write_and_flush(script);
-    std::deque<SimulatedDrive>& drives = script.scenario.array.drives;
+    auto& drives = script.scenario.array.drives;
     StripKey key = parse_file_name(drives[1].directory.files.begin()->first).value();
     key.segment = {};
     drives[0].directory.files[format_file_name(key)] = drives[1].directory.files.begin()->second;

@@ -4,12 +4,14 @@ namespace vdarray {
 
 constexpr Duration kReplyTimeout = 20ms;
 
-DriveObserver::DriveObserver(RunContext& context) : context_(context) {
-    for (const DriveNodeConfig& drive : context.config.drives) {
-        const ChannelOptions options{
-            .address = {drive.host, drive.log_port}, .server_name = drive.name, .secret = context.config.array.secret};
-        clients_.push_back(make_channel_client(context.client, options, handler_));
-    }
+DriveObserver::DriveObserver(RunContext& context) : context_(context), clients_(context.config.drives.size()) {
+    for (size_t index = 0; index < clients_.size(); ++index) connect_to_drive(index, context.config.drives[index]);
+}
+
+void DriveObserver::connect_to_drive(size_t index, const DriveNodeConfig& drive) {
+    const ChannelOptions options{
+        .address = {drive.host, drive.log_port}, .server_name = drive.name, .secret = context_.config.array.secret};
+    clients_[index] = make_channel_client(context_.client, options, handler_);
 }
 
 template <typename Request>

@@ -14,6 +14,8 @@ public:
 
     explicit DriveObserver(RunContext& context);
 
+    void connect_to_drive(size_t index, const DriveNodeConfig& drive);
+
     // Both give nullopt if the drive does not answer promptly.
     Task<std::optional<DriveHeartbeat::Reply>> query_report(size_t drive);
     Task<std::optional<Member>> query_member(size_t drive);

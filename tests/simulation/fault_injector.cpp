@@ -262,8 +262,30 @@ FaultInjector::Fault& FaultInjector::add_controller_fault(ControllerIndex index,
 FaultInjector::Fault& FaultInjector::add_drive_fault(size_t index, std::string_view description) {
     Fault& fault = add_fault(fmt::format("{}: {}", array_.drives[index].get_host(), description));
     budget_.begin_drive_fault(index);
-    fault.undo_steps.emplace_back([this, index] { budget_.end_drive_fault(index); });
+    count_drive_fault(fault, index, drive_fault_counts_, std::bind_front(&FailureBudget::end_drive_fault, &budget_));
     return fault;
+}
+
+void FaultInjector::count_drive_fault(Fault& fault, size_t index, DriveCounts& counts,
+                                      std::function<void(size_t)> on_end) {
+    const SimulatedDrive* node = array_.slot_holders[index];
+    ++counts[node];
+    fault.undo_steps.emplace_back([&holders = array_.slot_holders, &counts, node, on_end = std::move(on_end)] {
+        --counts[node];
+        if (const auto holder = std::ranges::find(holders, node); holder != holders.end())
+            on_end(holder - holders.begin());
+    });
+}
+
+void FaultInjector::assign_slot(size_t index, SimulatedDrive& node) {
+    const SimulatedDrive* previous = std::exchange(array_.slot_holders[index], &node);
+    budget_.begin_drive_fault(index);
+    budget_.record_drive_restart(index);
+    for (int count = drive_fault_counts_[&node]; count > 0; --count) budget_.begin_drive_fault(index);
+    for (int count = drive_fault_counts_[previous] + 1; count > 0; --count) budget_.end_drive_fault(index);
+    for (int count = drive_outage_counts_[previous]; count > 0; --count) stall_monitor_.end_drive_outage(index);
+    for (int count = drive_outage_counts_[&node]; count > 0; --count) stall_monitor_.begin_drive_outage(index);
+    save_log_device(index);
 }
 
 void FaultInjector::watch_deposition(Fault& fault, ControllerIndex index, bool is_suspended) {
@@ -274,7 +296,8 @@ void FaultInjector::watch_deposition(Fault& fault, ControllerIndex index, bool i
 
 void FaultInjector::record_drive_outage(Fault& fault, size_t index) {
     stall_monitor_.begin_drive_outage(index);
-    fault.undo_steps.emplace_back([this, index] { stall_monitor_.end_drive_outage(index); });
+    count_drive_fault(fault, index, drive_outage_counts_,
+                      std::bind_front(&StallMonitor::end_drive_outage, &stall_monitor_));
 }
 
 void FaultInjector::keep_down(Fault& fault, SimulatedNode& node, CrashMode mode) {

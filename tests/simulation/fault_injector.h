@@ -42,6 +42,9 @@ public:
     FaultId corrupt_log_device(size_t index);
     void save_log_device(size_t index) { saved_logs_[index] = array_.drives[index].device.contents; }
 
+    // Records that the catalog has given slot `index` to `node`, whose faults then count instead of the last holder's.
+    void assign_slot(size_t index, SimulatedDrive& node);
+
     // A controller without access counts as failed. A drive without access uses none of the budget.
     FaultId deny_controller_access(ControllerIndex index, SimulatedBucket::Denial denial);
     FaultId deny_drive_access(size_t index, SimulatedBucket::Denial denial);
@@ -82,6 +85,9 @@ private:
     Fault& add_fault(std::string description);
     Fault& add_controller_fault(ControllerIndex index, std::string_view description);
     Fault& add_drive_fault(size_t index, std::string_view description);
+    using DriveCounts = std::map<const SimulatedDrive*, int>;
+    // Counts `fault` for the holder of slot `index`. Healing passes that node's slot, if it has one, to `on_end`.
+    void count_drive_fault(Fault& fault, size_t index, DriveCounts& counts, std::function<void(size_t)> on_end);
     void watch_deposition(Fault& fault, ControllerIndex index, bool is_suspended);
     void record_drive_outage(Fault& fault, size_t index);
     void keep_down(Fault& fault, SimulatedNode& node, CrashMode mode);
@@ -103,6 +109,8 @@ private:
     std::vector<SimulatedDevice::Contents> saved_logs_;
     std::map<std::string, int> crash_counts_;   // By host. A node restarts when its last crash is healed.
     std::map<std::string, FaultId> pause_ids_;  // By host: the latest pause of the whole process.
+    DriveCounts drive_fault_counts_;
+    DriveCounts drive_outage_counts_;
     std::map<FaultId, Fault> faults_;
     FaultId last_id_ = 0;
     Duration last_change_time_{};

@@ -49,11 +49,13 @@ private:
 
 LiveDataMonitor::LiveDataMonitor(RunContext& context, SimulatedArray& array, DriveObserver& observer)
     : context_(context), array_(array), observer_(observer), tasks_(context.client.executor) {
-    for (size_t drive = 0; drive < array.drives.size(); ++drive) {
-        array.drives[drive].directory.on_removal = std::bind_front(&LiveDataMonitor::record_file_removal, this, drive);
-    }
+    for (size_t drive = 0; drive < array.drives.size(); ++drive) watch_local_disk(drive);
     tasks_.spawn(check_removals());
     tasks_.spawn(check_status());
+}
+
+void LiveDataMonitor::watch_local_disk(size_t drive) {
+    array_.drives[drive].directory.on_removal = std::bind_front(&LiveDataMonitor::record_file_removal, this, drive);
 }
 
 void LiveDataMonitor::record_object_change(const std::string& key, const Buffer* data) {

@@ -30,6 +30,8 @@ public:
     std::vector<StripKey> list_undeleted_strips() const;
     // Returns the names of the absent objects and files of live strips, and of the shards without a root copy.
     Task<std::set<std::string>> list_missing_copies();
+    // Call again when the slot has another holder.
+    void watch_local_disk(size_t drive);
 
 private:
     using SegmentName = std::tuple<ArrayId, ShardId, SegmentId>;

@@ -6,6 +6,7 @@
 #include "simulation/rule_schedules.h"
 #include "simulation/setting_limits.h"
 #include "simulation/snapshot_recovery.h"
+#include "simulation/spare_schedules.h"
 
 int main(int argument_count, char** arguments) {
     using namespace vdarray;
@@ -37,6 +38,8 @@ int main(int argument_count, char** arguments) {
            "--snapshots", [&](const std::string& name) { options = recoveries.at(name); },
            "Add snapshot operations and a key rotation, and end with this recovery")
         ->check(CLI::IsMember(recoveries));
+    app.add_flag_callback(
+        "--spares", [&] { options = make_random_spare_options(); }, "Add spares, and drive failures that use them");
 #ifdef VDARRAY_RULE_MUTATIONS
     app.add_option_function<std::string>(
            "--disable-rule", [&](const std::string& name) { disabled_rule = schedules.at(name).rule; },

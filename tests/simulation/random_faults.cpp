@@ -322,6 +322,8 @@ RandomFaults::FaultIds RandomFaults::break_local_disk() {
 }
 
 RandomFaults::FaultIds RandomFaults::start_extra_node() {
+    // The duplicate of a replaced drive would become a spare that the monitors do not know.
+    if (!context_.config.spares.empty()) return {};
     const std::optional<FaultId> id = start_random_extra_node(scenario_);
     return id ? FaultIds{*id} : FaultIds{};
 }

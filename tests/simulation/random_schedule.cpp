@@ -48,9 +48,10 @@ void inject_rapid_faults(Scenario& scenario, RandomFaults& faults) {
 }
 
 // The array then does not depend on the node at `host`.
-bool is_replaced_by_duplicate(const Config& config, const std::string& host) {
-    const auto is_duplicate = [&](const NodeConfig& node) { return node.host.starts_with(host + "-extra-"); };
-    return std::ranges::any_of(config.controllers, is_duplicate) || std::ranges::any_of(config.drives, is_duplicate);
+bool is_replaced(const Config& config, const std::string& host) {
+    return std::ranges::count(config.controllers, host, &NodeConfig::host) +
+               std::ranges::count(config.drives, host, &NodeConfig::host) ==
+           0;
 }
 
 // A drive probes an operation that it does not use only every 10 s.
@@ -63,7 +64,7 @@ void expect_reported_denials(Scenario& scenario) {
     const auto has_denial = [&](const Config& config) {
         return std::ranges::any_of(denials, [&](const auto& denial) {
             if (std::ranges::count(drives_to_add, denial.host, &NodeConfig::host) > 0) return false;
-            if (is_replaced_by_duplicate(config, denial.host)) return false;
+            if (is_replaced(config, denial.host)) return false;
             return denial.host.starts_with("controller") ||
                    denial.operation.value_or(ObjectOperation::kGet) == ObjectOperation::kGet;
         });

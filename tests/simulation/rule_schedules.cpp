@@ -11,6 +11,7 @@
 #include "simulation/restore_schedules.h"
 #include "simulation/slow_controller_schedules.h"
 #include "simulation/snapshot_schedules.h"
+#include "simulation/spare_schedules.h"
 #include "simulation/storage_checks.h"
 #include "simulation/takeover_schedules.h"
 #include "simulation/topology_schedules.h"
@@ -467,6 +468,10 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(FlushBeforeLogMove), "progress", make_slow_flush_expansion_schedule()),
         make_directed(RULE(StoreRootBeforeLogMove), "progress", make_stalled_target_expansion_schedule()),
         make_directed(RULE(ConfirmViewWithRestartedMembers), "fencing", make_forgotten_promises_schedule()),
+        {RULE(CompareSlotGenerations), "slot generation",
+         make_spare_options({return_a_replaced_drive_while_its_successor_is_down}, 1), kDirectedSeedCount},
+        {RULE(VacateSlotBeforeAssignment), "progress",
+         make_spare_options({lose_two_logs_while_an_evicted_drive_holds_a_record}, 1), kDirectedSeedCount},
         {RULE(ReadEvictedRecords), linearizability, make_eviction_options(), kDirectedSeedCount},
         {RULE(AbandonFetchOfFlushedRecord), "progress", make_overtaken_fetch_options(), kDirectedSeedCount},
         {RULE(ReadFromOtherHolders), "recovery", make_lost_holder_options(), kDirectedSeedCount},

@@ -50,7 +50,7 @@ void Scenario::check_object_change(const std::string& key, const Buffer* data) {
 }
 
 void Scenario::start() {
-    for (SimulatedDrive& drive : array.drives) drive.start();
+    for (SimulatedDrive& drive : array.drive_nodes) drive.start();
     Config initial_config = context.config;
     initial_config.drives.resize(array.drives.size() - context.tunables.added_drive_group_count * kDriveGroupSize);
     if (context.tunables.is_created_in_plaintext) initial_config.encryption.keys.clear();

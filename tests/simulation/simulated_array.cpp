@@ -62,7 +62,7 @@ void SimulatedController::destroy_objects() {
 }
 
 SimulatedDrive::SimulatedDrive(RunContext& context, const Config& config, size_t index)
-    : SimulatedNode(context, config, config.drives[index].host, 2),
+    : SimulatedNode(context, config, config.get_drive_node(index).host, 2),
       // The fixed metadata regions would dwarf a small log, from whose size the controllers derive their limits.
       device(context.simulation.add_device(kLogRingOffset + config.log.device_size)),
       directory(context.simulation.add_directory()),
@@ -86,7 +86,9 @@ void SimulatedDrive::create_objects() {
                              .foreground_reader = *local_disks_[0],
                              .background = process.get_runtime(1),
                              .local_disk = *local_disks_[1],
-                             .on_fatal_error = [this](const Status& error) { handle_fatal_error(error); }});
+                             .on_fatal_error = [this](const Status& error) { handle_fatal_error(error); },
+                             .restart_process = std::bind_front(&SimulatedDrive::restart_process, this),
+                             .prepare_spare_disk = std::bind_front(&SimulatedDrive::prepare_spare_disk, this)});
 }
 
 void SimulatedDrive::destroy_objects() { node_.reset(); }
@@ -102,14 +104,34 @@ void SimulatedDrive::handle_fatal_error(const Status& error) {
                                                  });
 }
 
+void SimulatedDrive::restart_process() {
+    context_.simulation.get_scheduler().schedule(0ns, [this, process = &get_process()] {
+        if (process != &get_process() || !is_running()) return;
+        crash(CrashMode::kKill);
+        start();
+    });
+}
+
+Status SimulatedDrive::prepare_spare_disk(const std::optional<FormerSlot>& former_slot) {
+    RETURN_IF_ERROR(directory.error);
+    std::erase_if(directory.files, [&](const auto& file) {
+        const std::optional<StripKey> key = parse_file_name(file.first);
+        return key && former_slot && key->array_id == former_slot->array_id && key->drive == former_slot->drive_index;
+    });
+    return directory.capacity == 0 ? absl::ResourceExhaustedError("the local disk is full") : Status();
+}
+
 SimulatedArray::SimulatedArray(RunContext& context, const Config& config) {
     for (ControllerIndex index = 0; index < kControllerCount; ++index) controllers.emplace_back(context, config, index);
-    for (size_t index = 0; index < config.drives.size(); ++index) drives.emplace_back(context, config, index);
+    for (size_t index = 0; index < config.drives.size() + config.spares.size(); ++index) {
+        SimulatedDrive& node = drive_nodes.emplace_back(context, config, index);
+        if (index < config.drives.size()) slot_holders.push_back(&node);
+    }
 }
 
 void SimulatedArray::crash_all(CrashMode mode) {
     for (SimulatedNode& node : controllers) node.crash(mode);
-    for (SimulatedNode& node : drives) node.crash(mode);
+    for (SimulatedNode& node : drive_nodes) node.crash(mode);
     for (SimulatedNode& node : extra_controllers) node.crash(mode);
     for (SimulatedNode& node : extra_drives) node.crash(mode);
 }

@@ -1,6 +1,8 @@
 // The production nodes, each in a simulated process.
 #pragma once
 
+#include <ranges>
+
 #include "controller/control_plane/controller_node.h"
 #include "drive/drive_node.h"
 #include "simulation/run_context.h"
@@ -85,6 +87,8 @@ private:
     void create_objects() override;
     void destroy_objects() override;
     void handle_fatal_error(const Status& error);
+    void restart_process();
+    Status prepare_spare_disk(const std::optional<FormerSlot>& former_slot);
 
     size_t index_;
     std::unique_ptr<Disk> disk_;
@@ -103,7 +107,10 @@ struct SimulatedArray {
     CatalogSnapshot get_catalog() const;
 
     std::deque<SimulatedController> controllers;
-    std::deque<SimulatedDrive> drives;
+    std::deque<SimulatedDrive> drive_nodes;     // As Config::get_drive_node counts them.
+    std::vector<SimulatedDrive*> slot_holders;  // By drive index. See FaultInjector::assign_slot.
+    std::ranges::transform_view<std::ranges::ref_view<decltype(slot_holders)>, SimulatedDrive& (*)(SimulatedDrive*)>
+        drives{slot_holders, [](SimulatedDrive* drive) -> SimulatedDrive& { return *drive; }};
     // See extra_nodes.h.
     std::deque<SimulatedController> extra_controllers;
     std::deque<SimulatedDrive> extra_drives;

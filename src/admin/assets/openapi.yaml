@@ -596,6 +596,34 @@ paths:
             application/json:
               schema: {type: object, properties: {added_drive_count: {type: integer}, drive_count: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/array/maintenance:
+    post:
+      operationId: startMaintenance
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Keep spares from replacing drives for a time. Replaces an earlier announcement.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [duration_seconds]
+              properties:
+                duration_seconds: {type: integer, minimum: 1, maximum: 604800}
+      responses:
+        "200":
+          description: The change is in force.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endMaintenance
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: End announced maintenance. Succeeds if there is none.
+      responses:
+        "200":
+          description: The change is in force.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/volume-statistics:
     get:
       operationId: listVolumeStatistics
@@ -1077,6 +1105,19 @@ components:
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         drives: {type: array, items: {$ref: "#/components/schemas/Drive"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        available_spare_count: {type: integer}
+        maintenance_remaining_seconds: {type: integer, description: 0 unless maintenance is announced.}
+        spares:
+          type: array
+          description: The drive nodes that have no slot.
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [available, replaced, faulty, down]}
+              problem: {type: string, description: Why it is faulty.}
+              admin_url: {type: string}
+    Maintenance: {type: object, properties: {maintenance_remaining_seconds: {type: integer}}}
     ObjectStoreAccess:
       type: object
       properties:
@@ -1110,6 +1151,7 @@ components:
         state: {enum: [up, down]}
         activity: {enum: [none, joining, reconciling, refilling]}
         group: {type: integer}
+        slot_generation: {type: integer, description: How many times a spare has taken its slot.}
         is_member: {type: boolean, description: Whether it counts toward the quorum of every shard in its drive group.}
         can_stop: {type: boolean, description: Whether its drive group stays within the failure budget without it.}
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}

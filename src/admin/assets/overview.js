@@ -73,6 +73,14 @@ function makeDrive(drive) {
   );
 }
 
+function makeSpareSection({ spares, available_spare_count: availableCount }) {
+  if (spares.length === 0) return [];
+  return [
+    makeElement("h2", "", `Spares: ${availableCount} available`),
+    makeElement("div", "nodes", ...spares.map((spare) => makeNode(spare.name, spare.state))),
+  ];
+}
+
 export function renderOverview(status) {
   renderChildren(
     "problems",
@@ -89,5 +97,6 @@ export function renderOverview(status) {
       makeElement("h2", "", `Drive group ${group}`),
       makeElement("div", "nodes", ...status.drives.filter((drive) => drive.group === group).map(makeDrive)),
     ]),
+    ...makeSpareSection(status),
   );
 }

@@ -4,6 +4,7 @@
 
 #include "admin/health_checks/assessment.h"
 #include "admin/redundancy.h"
+#include "admin/spare_plan.h"
 #include "common/units.h"
 
 namespace vdarray {
@@ -93,6 +94,24 @@ void observe_health(const ArrayStatus& status, std::vector<Observation>& observa
         "no data is known to be unreadable"));
 }
 
+void observe_spares(const ArrayStatus& status, States& states, std::vector<Observation>& observations) {
+    for (const SpareStatus& spare : status.spares) {
+        const std::string& name = spare.node.name;
+        if (spare.state == SpareState::kAvailable) {
+            observations.push_back(make_recovery(name, name + " is available as a spare"));
+        } else if (spare.state == SpareState::kFaulty) {
+            observations.push_back({{name, "faulty"},
+                                    EventKind::kFailure,
+                                    fmt::format("{} cannot serve as a spare: {}", name, spare.problem)});
+        } else if (spare.state == SpareState::kDown && states[name].value.empty()) {
+            observations.push_back({{name, "down"}, EventKind::kFailure, name + " is down", kMinCatchUpDuration});
+        }
+    }
+    observations.push_back(observe_condition("spare shortage",
+                                             !status.spares.empty() && count_available_spares(status) == 0,
+                                             "no spare is left", "the shortage of spares has ended"));
+}
+
 std::vector<Observation> list_observations(const ArrayStatus& status, ControllerIndex reporter, States& states) {
     std::vector<Observation> observations = {
         observe_controller(status.config->controllers[0].name, status.controllers[0].state),
@@ -104,6 +123,7 @@ std::vector<Observation> list_observations(const ArrayStatus& status, Controller
         const std::string& name = status.config->drives[index].name;
         if (auto drive = observe_drive(name, status.drives[index], states[name].value)) observations.push_back(*drive);
     }
+    observe_spares(status, states, observations);
     observe_health(status, observations);
     return observations;
 }
@@ -136,8 +156,23 @@ void EventDetector::detect_drive_restarts(const ArrayStatus& status) {
     }
 }
 
+void EventDetector::detect_slot_assignments(const ArrayStatus& status) {
+    const std::shared_ptr<const Catalog> previous = std::exchange(previous_catalog_, status.catalog);
+    for (size_t index = 0; previous && index < previous->topology.drives.size(); ++index) {
+        const Topology& topology = status.catalog->topology;
+        if (topology.get_slot_generation(index) == previous->topology.get_slot_generation(index)) continue;
+        drive_members_[index] = {};
+        if (!is_reporter(status)) continue;
+        recorder_.record_event(
+            {.kind = EventKind::kRefill,
+             .description = fmt::format("{} replaces {}; spares left: {}", topology.drives[index].name,
+                                        previous->topology.drives[index].name, count_available_spares(status))});
+    }
+}
+
 void EventDetector::add_status(const ArrayStatus& status, uint64_t time_ms) {
     uptime_ += kPollInterval;
+    detect_slot_assignments(status);
     detect_drive_restarts(status);
     if (!is_reporter(status)) {
         // A controller that is cut off sees every other node fail before it stands by.

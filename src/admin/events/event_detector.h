@@ -34,6 +34,7 @@ private:
 
     bool is_reporter(const ArrayStatus& status) const;
     void detect_drive_restarts(const ArrayStatus& status);
+    void detect_slot_assignments(const ArrayStatus& status);
     void add_observation(Observation observation, const ReportedState& reported, uint64_t time_ms);
 
     ControllerIndex controller_;
@@ -41,6 +42,7 @@ private:
     std::map<std::string, UnreportedState> unreported_states_;  // By subject.
     std::optional<uint64_t> last_report_time_ms_;               // Absent unless this controller was the reporter.
     std::vector<Member> drive_members_;
+    std::shared_ptr<const Catalog> previous_catalog_;
     Duration uptime_{};
 };
 

@@ -36,6 +36,10 @@ void check_membership(HealthAssessment& assessment);
 
 void check_topology(HealthAssessment& assessment);
 
+void check_spares(HealthAssessment& assessment);
+// The end of the action for the failed `drive`, or nothing in an array without spares. Needs report.drives[drive].
+std::string describe_spare_action(const HealthAssessment& assessment, size_t drive);
+
 void check_controllers(HealthAssessment& assessment);
 
 void check_redundancy(HealthAssessment& assessment);

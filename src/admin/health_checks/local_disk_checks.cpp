@@ -14,7 +14,8 @@ void check_refill(HealthAssessment& assessment, size_t index) {
         assessment.add_problem(
             Health::kDegraded, fmt::format("{} cannot write to its local disk: {}", name, disk.write_error),
             "Free space in the file system of its data_directory, or enlarge, repair or replace that disk. "
-            "The refill then resumes unaided.");
+            "The refill then resumes unaided." +
+                describe_spare_action(assessment, index));
     } else if (disk.refill_remaining_bytes > 0 && disk.used_bytes + disk.refill_remaining_bytes > disk.capacity_bytes) {
         assessment.add_problem(
             Health::kDegraded,

@@ -31,10 +31,15 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
                 ? fmt::format("If it is lost, run `vdarray drive replace {}`.", name)
                 : fmt::format("Keep its log device; only if that is destroyed, start {} with a blank one.", name);
         assessment.add_problem(Health::kDegraded, fmt::format("{} is down: {}", name, drive.problem),
-                               fmt::format("Start {}, or make it reachable if it runs. {}", name, action_if_lost));
+                               fmt::format("Start {}, or make it reachable if it runs. {}{}", name, action_if_lost,
+                                           describe_spare_action(assessment, index)));
     } else if (drive.report.is_log_hung) {
         assessment.add_problem(Health::kDegraded, fmt::format("the log device of {} completes no writes", name),
                                "Check that device, and keep its contents. The drive exits if this lasts a minute.");
+    } else if (assessment.status.catalog &&
+               std::ranges::count(assessment.status.catalog->topology.evicted_drives, index) > 0) {
+        assessment.add_problem(Health::kDegraded, fmt::format("{} is leaving its slot to a spare", name),
+                               "Wait. That needs a flush, so check the object store if this lasts.");
     } else if (is_joining) {
         assessment.add_problem(Health::kDegraded, fmt::format("{} is joining its drive group", name),
                                member_count >= kWriteQuorum

@@ -1,9 +1,11 @@
 #include "controller/control_plane/array_format.h"
 
+#include "controller/control_plane/slot_holder.h"
 #include "encryption/data_keys.h"
 #include "io/retry.h"
 #include "log/restore_point_manifests.h"
 #include "log/root_copies.h"
+#include "rpc/node_channels.h"
 #include "segment/restore_source.h"
 
 namespace vdarray {
@@ -55,7 +57,7 @@ Status check_drive_releases(DriveGroup& drive_group, FeatureVersion version) {
 
 }  // namespace
 
-ArrayFormatter::ArrayFormatter(const Runtime& runtime, const Config& config) : runtime_(runtime) {
+ArrayFormatter::ArrayFormatter(const Runtime& runtime, const Config& config) : runtime_(runtime), config_(config) {
     for (size_t index = 0; index < config.get_drive_group_count(); ++index) {
         drive_groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index, [] { return DriveHeartbeat{}; }));
     }
@@ -80,7 +82,21 @@ Task<Result<Root>> ArrayFormatter::inspect_drives() {
             array_id = drive_array_id;
         }
     }
+    CO_RETURN_IF_ERROR(co_await check_spares_are_blank());
     co_return newest_root_;
+}
+
+// Spares that hold slots would lead a starting controller to their array. A spare need not be running.
+Task<Status> ArrayFormatter::check_spares_are_blank() {
+    for (const DriveNodeConfig& spare : config_.spares) {
+        const auto client = co_await connect_channel(runtime_, make_spare_channel_options(runtime_, config_, spare));
+        if (!absl::IsFailedPrecondition(client.status())) continue;
+        co_return make_error(
+            StatusCode::kAlreadyExists,
+            "{} is in use as a drive, or has other settings; wipe it, or remove it from the configuration file: {}",
+            spare.name, get_message(client.status()));
+    }
+    co_return Status();
 }
 
 Task<Result<bool>> ArrayFormatter::has_been_in_service(size_t drive_group_index, size_t slot) {
@@ -151,6 +167,12 @@ Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<
         CO_RETURN_IF_ERROR(check_drive_releases(*drive_group, catalog.feature_version));
     const bool is_restore = epoch != kCreationEpoch;
     if (is_restore && newest_root_.array_id != 0) CO_RETURN_IF_ERROR(co_await retire_catalog(epoch));
+    for (size_t index = 0; index < catalog.topology.drives.size(); ++index) {
+        if (catalog.topology.get_slot_generation(index) > 0)
+            set_slot_holder(catalog.topology, index, {config_.drives[index]});
+    }
+    catalog.topology.evicted_drives.clear();
+    catalog.topology.maintenance_end_time_ms = 0;
     catalog.topology.device_ids.clear();
     for (const auto& drive_group : drive_groups_) {
         for (size_t slot = 0; slot < kDriveGroupSize; ++slot)

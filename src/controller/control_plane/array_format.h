@@ -24,10 +24,12 @@ public:
 private:
     Task<Result<bool>> has_been_in_service(size_t drive_group_index, size_t slot);
     Task<Result<bool>> has_served_elsewhere(ArrayId array_id);
+    Task<Status> check_spares_are_blank();
     Task<Status> retire_catalog(Epoch epoch);
     Task<Status> write_objects(const std::map<ShardId, Root>& roots);
 
     Runtime runtime_;
+    const Config& config_;
     std::vector<std::unique_ptr<DriveGroup>> drive_groups_;
     Root newest_root_;
 };

@@ -10,6 +10,7 @@
 #include "controller/control_plane/hold_service.h"
 #include "controller/control_plane/snapshot_service.h"
 #include "controller/control_plane/source_monitor.h"
+#include "controller/control_plane/spare_service.h"
 #include "controller/control_plane/topology_discovery.h"
 
 namespace vdarray {
@@ -196,6 +197,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
                                                            [this] { return drives_.get_statuses(); }});
     role_tasks_.spawn(run_hold_service(relayed_runtime, catalog_, *markers_));
     role_tasks_.spawn(release_source_when_copied(catalog_, *restore_points_, [this] { return get_status(); }));
+    role_tasks_.spawn(
+        run_spare_service(relayed_runtime, registry_.get_spares(), catalog_, [this] { return get_status(); }));
     role_tasks_.spawn(run_snapshot_barriers(catalog_, workers_, collector_));
     role_tasks_.spawn(run_snapshot_schedules(catalog_, collector_));
     role_tasks_.spawn(run_deletion_service(catalog_, workers_, collector_, drives_));

@@ -59,9 +59,9 @@ void Coordinator::on_drive_message(Channel& channel, const Message& message) {
     }
     const std::optional<AnnounceDrive> announcement = channel.parse_body<AnnounceDrive>(message);
     if (!announcement) return;
-    const Status status = registry_.handle_announcement(channel.get_peer(), *announcement);
-    if (!status.ok()) return channel.send_error(message.request_id, status);
-    channel.send_reply(message.request_id, AnnounceDrive::Reply{});
+    const Result<AnnounceDrive::Reply> reply = registry_.handle_announcement(channel.get_peer(), *announcement);
+    if (!reply.ok()) return channel.send_error(message.request_id, reply.status());
+    channel.send_reply(message.request_id, *reply);
 }
 
 void Coordinator::receive_force_takeover(Channel& channel, const Message& message) {
@@ -159,6 +159,7 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
         if (restore_points_ && !restore_points_->is_verification_pending())
             report.shards.back().redundancy.checked_verification_ids = log->list_checked_verifications();
         report.shards.back().outage = log->get_outage();
+        report.shards.back().vacated_slot_mask = log->get_vacated_slots();
         report.shards.back().origin_id = log->get_root().lineage.origin_id;
     } else if (!catalog_problem_.empty()) {
         report.shards.push_back({.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_});
@@ -227,6 +228,8 @@ Task<ArrayStatus> Coordinator::get_status() {
     }
     status.catalog = catalog_.get_snapshot();
     status.running_source_ids = running_source_ids_;
+    status.spares = registry_.get_spares().list_spares();
+    status.remaining_maintenance_duration = registry_.get_spares().get_remaining_maintenance_duration();
     status.shards.resize(catalog_.get_snapshot() ? catalog_.get_snapshot()->shard_count : 0);
     for (size_t shard = 0; shard < status.shards.size(); ++shard) status.shards[shard].shard = shard;
     for (size_t index = 0; index < kControllerCount; ++index) {

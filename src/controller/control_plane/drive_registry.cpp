@@ -4,86 +4,19 @@
 
 #include <set>
 
+#include "common/mutation.h"
 #include "common/names.h"
 #include "controller/control_plane/feature_version_service.h"
+#include "controller/control_plane/new_drive_check.h"
+#include "controller/control_plane/topology_discovery.h"
 #include "rpc/handshake.h"
 #include "rpc/node_channels.h"
-#include "segment/bucket_guard.h"
 
 namespace vdarray {
 namespace {
 
 // The process has exited, so nothing renews the record.
 constexpr Duration kExitRecordLifetime = 30s;
-constexpr Duration kBucketCheckTimeout = 10s;
-
-// Repeats `attempt` until it succeeds. At `deadline`, returns its last error.
-Task<Status> retry_until_deadline(Instant deadline, Duration interval, std::function<Task<Status>()> attempt) {
-    const Executor& executor = co_await GetExecutor{};
-    Status status = absl::DeadlineExceededError("the object store does not respond");
-    while (executor.get_time() < deadline) {
-        status = (co_await await_with_timeout(attempt(), deadline - executor.get_time())).value_or(status);
-        if (status.ok()) break;
-        co_await sleep_for(interval);
-    }
-    co_return status;
-}
-
-// `runtime` is protected by a BucketGuard, so the listing fails unless this controller reaches the array's bucket.
-Task<Status> read_expected_beacon(Runtime runtime, ReadBucketBeacon request, BucketBeacon& beacon) {
-    const std::string key = get_beacon_key(request.array_id, request.controller);
-    CO_RETURN_IF_ERROR((co_await runtime.object_store.list_objects(key, "")).status());
-    const Result<Buffer> object = co_await runtime.object_store.get_object(key, std::nullopt);
-    CO_RETURN_IF_ERROR(object.status());
-    const Result<BucketBeacon> decoded = decode_bucket_beacon(*object);
-    if (decoded.ok()) beacon = *decoded;
-    co_return decoded.status();
-}
-
-Task<Status> read_drive_beacon(Runtime runtime, ChannelOptions options, ReadBucketBeacon request,
-                               BucketBeacon& beacon) {
-    const auto client = co_await connect_channel(runtime, options);
-    CO_RETURN_IF_ERROR(client.status());
-    const auto response = co_await (*client)->get_channel()->call(request);
-    if (response.ok()) beacon = response->body.beacon.value_or(BucketBeacon());
-    co_return response.status();
-}
-
-// Each new drive must read this controller's current beacon, or a later one. See BucketVerifier.
-Task<Status> check_new_drive_buckets(Runtime runtime, const Config& config, size_t first_index) {
-    if (first_index == config.drives.size()) co_return Status();
-    const NodeIdentity identity = runtime.directory->get_identity();
-    const ReadBucketBeacon request{identity.array_id, static_cast<ControllerIndex>(identity.index)};
-    const auto retry_read = std::bind_front(retry_until_deadline, runtime.executor.get_time() + kBucketCheckTimeout,
-                                            config.array.heartbeat_interval);
-    const auto make_refusal = [](std::string_view name, std::string_view cause) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "no drive was added, because {} does not reach the array's bucket: {}", name, cause);
-    };
-    BucketBeacon expected;
-    const Status status = co_await retry_read([&] { return read_expected_beacon(runtime, request, expected); });
-    if (!status.ok()) co_return make_refusal(identity.name, get_message(status));
-
-    std::vector<BucketBeacon> beacons(config.drives.size());
-    std::vector<Task<Status>> reads;
-    for (size_t index = first_index; index < config.drives.size(); ++index) {
-        reads.push_back(retry_read([&, index] {
-            const ChannelOptions options =
-                make_drive_channel_options(runtime, config, index, TrafficClass::kLowLatency);
-            return read_drive_beacon(runtime, options, request, beacons[index]);
-        }));
-    }
-    const std::vector<Status> results = co_await await_all(std::move(reads));
-    for (size_t index = first_index; index < config.drives.size(); ++index) {
-        const std::string& name = config.drives[index].name;
-        const Status& result = results[index - first_index];
-        if (!result.ok()) co_return make_refusal(name, get_message(result));
-        if (beacons[index].serial_number >= expected.serial_number) continue;
-        co_return make_refusal(
-            name, "it reaches another one or a stale copy; correct its object_store.endpoint, and restart it");
-    }
-    co_return Status();
-}
 
 }  // namespace
 
@@ -94,10 +27,12 @@ DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, Drive
       directory_(*runtime.directory),
       drives_(drives),
       catalog_(catalog),
+      spares_(runtime, config, drives, catalog),
       watch_start_time_(runtime.executor.get_time()),
       tasks_(runtime.executor) {
     tasks_.spawn(run_address_updates());
     tasks_.spawn(run_device_id_updates());
+    tasks_.spawn(run_slot_discovery());
     tasks_.spawn(run_feature_version_service(runtime, drives, catalog));
 }
 
@@ -108,7 +43,7 @@ void DriveRegistry::apply_catalog(const Catalog& catalog) {
         // file's. Any other process there can be a duplicate or a replaced drive, and must announce itself.
         const SlotMask members = catalog_.get_log() != nullptr ? catalog_.get_log()->get_live_members() : 0;
         for (size_t index = 0; index < kDriveGroupSize; ++index) {
-            if (has_slot(members, index)) moved_drives_.emplace(index, config_.drives[index]);
+            if (has_slot(members, index)) moved_drives_.emplace(index, SlotHolder{config_.drives[index]});
         }
         watch_start_time_ = runtime_.executor.get_time();
         if (config_.drives.size() != drives.size()) {
@@ -119,13 +54,18 @@ void DriveRegistry::apply_catalog(const Catalog& catalog) {
         }
     }
     std::erase_if(moved_drives_, [&](const auto& entry) {
-        return is_following() || entry.first >= drives.size() || encode(entry.second) == encode(drives[entry.first]);
+        const auto& [index, holder] = entry;
+        if (is_following() || index >= drives.size()) return true;
+        const uint32_t generation = catalog.topology.get_slot_generation(index);
+        if (holder.generation == generation) return encode(holder.node) == encode(drives[index]);
+        return holder.generation < generation || holder.array_id != catalog.array_id;
     });
-    for (const auto& [index, node] : moved_drives_) drives[index] = node;
+    for (const auto& [index, holder] : moved_drives_) drives[index] = holder.node;
     // The leader has checked the version when it loaded the catalog, and the handshake has for the follower.
     directory_.raise_feature_version(catalog.feature_version).IgnoreError();
     directory_.set_array_id(catalog.array_id);
     directory_.set_drives(drives);
+    directory_.set_evicted_drives(catalog.topology.evicted_drives);
     drives_.set_drive_group_count(catalog.topology.get_drive_group_count());
 }
 
@@ -136,7 +76,7 @@ Task<> DriveRegistry::run_address_updates() {
         apply_catalog(*catalog_.get_snapshot());
         if (catalog_.get_log() == nullptr) continue;
         const CatalogUpdate store_addresses = [this](Catalog& catalog) {
-            for (const auto& [index, node] : moved_drives_) catalog.topology.drives[index] = node;
+            for (const auto& [index, holder] : moved_drives_) set_slot_holder(catalog.topology, index, holder);
             return Status();
         };
         (co_await catalog_.update(store_addresses)).IgnoreError();
@@ -170,25 +110,132 @@ Task<> DriveRegistry::run_device_id_updates() {
     }
 }
 
-// The new address is used before it is stored, because the catalog may need this drive.
-Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const AnnounceDrive& announcement) {
-    const std::shared_ptr<const Config> config = directory_.get_config();
-    const Instant now = runtime_.executor.get_time();
-    if (drive.index >= config->drives.size()) {
-        return make_error(StatusCode::kNotFound,
-                          "{} is not among the array's {} drives; `vdarray array expand` adds it", drive.name,
-                          config->drives.size());
+// A takeover after a power cut needs all 7 drives, and a spare that has lost its log device does not know its slot.
+Task<> DriveRegistry::run_slot_discovery() {
+    while (!has_applied_catalog_) {
+        co_await sleep_for(config_.array.failure_timeout);
+        DriveGroup& drive_group = drives_.get_catalog_drive_group();
+        if (spares_.list_spares().empty() || drive_group.get_responding_slots() == kAllSlots) continue;
+        const DriveSurvey survey = drives_.get_last_survey();
+        if (!survey.has_catalog_quorum) continue;
+        const Topology topology = co_await query_newest_topology(drive_group, survey.array_id);
+        for (size_t index = 0; index < std::min(topology.drives.size(), directory_.get_drive_count()); ++index) {
+            const SlotHolder holder{topology.drives[index], topology.get_slot_generation(index), survey.array_id};
+            if (!has_applied_catalog_ && holder.generation > get_slot_generation(index)) move_slot(index, holder);
+        }
     }
+}
+
+uint32_t DriveRegistry::get_slot_generation(size_t index) const {
+    if (const auto entry = moved_drives_.find(index); entry != moved_drives_.end()) return entry->second.generation;
+    return catalog_.get_snapshot() ? catalog_.get_snapshot()->topology.get_slot_generation(index) : 0;
+}
+
+// The new address is used before it is stored, because the catalog may need this drive.
+void DriveRegistry::move_slot(size_t index, const SlotHolder& holder) {
+    spdlog::info("{} is now at {}", holder.node.name, format_node_address(holder.node));
+    moved_drives_[index] = holder;
+    std::vector<DriveNodeConfig> drives = directory_.get_config()->drives;
+    drives[index] = holder.node;
+    directory_.set_drives(drives);
+}
+
+Result<AnnounceDrive::Reply> DriveRegistry::handle_announcement(const NodeIdentity& drive,
+                                                                const AnnounceDrive& announcement) {
+    const std::shared_ptr<const Config> config = directory_.get_config();
     if (!announcement.refusal.empty()) {
         const size_t index = std::ranges::find(config->drives, drive.name, &NodeConfig::name) - config->drives.begin();
         if (index < config->drives.size() && drives_.find_process(index) == nullptr) {
             drives_.record_refusal_to_start(index, announcement.refusal);
         } else {
-            directory_.record_refusal(drive, absl::FailedPreconditionError(announcement.refusal), now,
-                                      kExitRecordLifetime);
+            directory_.record_refusal(drive, absl::FailedPreconditionError(announcement.refusal),
+                                      runtime_.executor.get_time(), kExitRecordLifetime);
         }
-        return {};
+        return AnnounceDrive::Reply{};
     }
+    const DriveSlot slot{drive.index, announcement.slot_generation};
+    if (const std::optional<DriveSlot> new_slot = find_new_slot(drive, slot)) return AnnounceDrive::Reply{new_slot};
+    if (slot.is_spare()) {
+        spares_.record_announcement(drive, announcement);
+        return AnnounceDrive::Reply{};
+    }
+    if (slot.index >= config->drives.size()) {
+        return make_error(StatusCode::kNotFound,
+                          "{} is not among the array's {} drives; `vdarray array expand` adds it", drive.name,
+                          config->drives.size());
+    }
+    const uint32_t generation = get_slot_generation(slot.index);
+    if (slot.generation > generation) {
+        RETURN_IF_ERROR(handle_higher_generation(drive, announcement));
+    } else if (slot.generation < generation && is_rule_enabled(Rule::kCompareSlotGenerations)) {
+        return handle_lower_generation(drive, announcement);
+    } else {
+        RETURN_IF_ERROR(handle_current_generation(drive, announcement));
+    }
+    return AnnounceDrive::Reply{};
+}
+
+// Only the leader makes a replaced drive discard its log. Any controller directs a node to its assigned slot.
+std::optional<DriveSlot> DriveRegistry::find_new_slot(const NodeIdentity& drive, DriveSlot slot) const {
+    const std::shared_ptr<const Config> config = directory_.get_config();
+    const bool is_blank = drive.array_id == 0;
+    const uint16_t index = std::ranges::find(config->drives, drive.name, &NodeConfig::name) - config->drives.begin();
+    if (index < config->drives.size()) {
+        const DriveSlot assigned_slot{index, get_slot_generation(index)};
+        if (slot.index == index)
+            return slot.generation < assigned_slot.generation ? std::optional(assigned_slot) : std::nullopt;
+        // The drive is a duplicate, or its configuration file has another order.
+        if (drives_.find_process(index) != nullptr || (assigned_slot.generation == 0 && !slot.is_spare()))
+            return std::nullopt;
+        if (is_blank && slot.generation <= get_slot_generation(slot.index)) return assigned_slot;
+        // It has started blank with its file's index, and a controller that had not found that slot's holder has used
+        // it.
+        if (slot.generation < get_slot_generation(slot.index)) return DriveSlot{};
+    }
+    if (catalog_.get_log() == nullptr || slot.is_spare()) return std::nullopt;
+    const uint32_t generation = catalog_.get_snapshot()->topology.get_slot_generation(slot.index);
+    const bool becomes_spare =
+        is_blank ? slot.generation != generation : slot.generation < generation && spares_.can_reuse_replaced_drives();
+    return becomes_spare ? std::optional(DriveSlot{}) : std::nullopt;
+}
+
+// The catalog has assigned the slot since this controller read it, or since the configuration file was written.
+Status DriveRegistry::handle_higher_generation(const NodeIdentity& drive, const AnnounceDrive& announcement) {
+    if (is_following() || drive.array_id == 0 ||
+        (!has_applied_catalog_ && !can_identify_array(drive, announcement.node)))
+        return absl::UnavailableError("the controller has not read the drive's slot from the catalog yet");
+    move_slot(drive.index, {announcement.node, announcement.slot_generation, drive.array_id});
+    return {};
+}
+
+// Spares can have replaced all of the file's drives, so any node of the file identifies the array if none contradicts
+// it.
+bool DriveRegistry::can_identify_array(const NodeIdentity& drive, const DriveNodeConfig& node) const {
+    if (is_array_confirmed(drive.array_id)) return true;
+    const auto is_same_node = [&](const DriveNodeConfig& listed) { return encode(listed) == encode(node); };
+    if (std::ranges::none_of(config_.drives, is_same_node) && std::ranges::none_of(config_.spares, is_same_node))
+        return false;
+    const DriveGroup& drive_group = drives_.get_catalog_drive_group();
+    return (drive_group.get_slots_of_array(drive.array_id) | drive_group.get_unreachable_slots()) == kAllSlots;
+}
+
+Status DriveRegistry::handle_lower_generation(const NodeIdentity& drive, const AnnounceDrive& announcement) {
+    const bool is_listed_drive_of_other_array =
+        !has_applied_catalog_ && drive.array_id != 0 && drive.array_id != moved_drives_.at(drive.index).array_id &&
+        drive.index < config_.drives.size() && encode(announcement.node) == encode(config_.drives[drive.index]);
+    if (is_listed_drive_of_other_array) {
+        move_slot(drive.index, {announcement.node, announcement.slot_generation, drive.array_id});
+        return absl::UnavailableError("the controller has not read the catalog yet");
+    }
+    spares_.record_announcement(drive, announcement);
+    return make_error(StatusCode::kNotFound,
+                      "{} has replaced {}, which becomes a spare once the array is fully redundant",
+                      directory_.get_config()->drives[drive.index].name, drive.name);
+}
+
+Status DriveRegistry::handle_current_generation(const NodeIdentity& drive, const AnnounceDrive& announcement) {
+    const std::shared_ptr<const Config> config = directory_.get_config();
+    const Instant now = runtime_.executor.get_time();
     if (Status status = check_announced_drive(drive, *config); !status.ok()) {
         if (!absl::IsUnavailable(status)) directory_.record_refusal(drive, status, now);
         return status;
@@ -202,10 +249,7 @@ Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const Annou
         return absl::UnavailableError("the controller is still connecting to the drive's last address");
     if (!has_applied_catalog_ && !is_array_confirmed(drive.array_id))
         return absl::UnavailableError("the drives in the controller's file have not confirmed this drive's array");
-    spdlog::info("{} is now at {}", drive.name, drive.address);
-    std::vector<DriveNodeConfig> drives = config->drives;
-    drives[drive.index] = moved_drives_[drive.index] = announcement.node;
-    directory_.set_drives(drives);
+    move_slot(drive.index, {announcement.node, get_slot_generation(drive.index), drive.array_id});
     return {};
 }
 
@@ -241,7 +285,11 @@ bool DriveRegistry::is_drive_renamed(std::span<const DriveNodeConfig> known_driv
 }
 
 // The catalog has a renamed drive's old name until the drive has announced itself. A new drive may use neither name.
-Status DriveRegistry::check_listed_drives(const Topology& topology, const std::vector<DriveNodeConfig>& drives) const {
+Status DriveRegistry::check_listed_drives(const Topology& topology, std::vector<DriveNodeConfig> drives) const {
+    // The file still lists the drives that spares have replaced.
+    for (size_t index = 0; index < std::min(drives.size(), topology.drives.size()); ++index) {
+        if (topology.get_slot_generation(index) > 0) drives[index] = topology.drives[index];
+    }
     Topology renamed_topology = topology;
     std::vector<DriveNodeConfig> drives_with_stored_names = drives;
     for (size_t index = 0; index < std::min(drives.size(), topology.drives.size()); ++index) {
@@ -311,7 +359,14 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
             }
         }
     }
-    co_return co_await check_new_drive_buckets(runtime, config, first_drive_group * kDriveGroupSize);
+    std::vector<ChannelOptions> new_drives;
+    for (size_t index = first_drive_group * kDriveGroupSize; index < config.drives.size(); ++index)
+        new_drives.push_back(make_drive_channel_options(runtime, config, index, TrafficClass::kLowLatency));
+    const Result<std::vector<Status>> results = co_await check_new_drive_buckets(runtime, std::move(new_drives));
+    for (const Status& status : results.value_or(std::vector{results.status()})) {
+        if (!status.ok()) co_return make_error(status.code(), "no drive was added, because {}", get_message(status));
+    }
+    co_return Status();
 }
 
 Status check_expansion(const Topology& topology, const std::vector<DriveNodeConfig>& drives) {

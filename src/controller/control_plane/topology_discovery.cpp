@@ -1,5 +1,7 @@
 #include "controller/control_plane/topology_discovery.h"
 
+#include "catalog/catalog.h"
+
 namespace vdarray {
 namespace {
 
@@ -24,6 +26,19 @@ Task<Result<size_t>> count_drive_groups(DriveGroup& drives, size_t slot, size_t 
 }
 
 }  // namespace
+
+Task<Topology> query_newest_topology(DriveGroup& catalog_drives, ArrayId array_id) {
+    Root newest_root;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        auto response = co_await catalog_drives.call(slot, QueryShard{kCatalogShard});
+        if (!response.ok()) continue;
+        std::optional<Root>& root = response->body.root;
+        if (root && root->array_id == array_id && root->get_version() > newest_root.get_version())
+            newest_root = *std::move(root);
+    }
+    const Result<Catalog> catalog = decode_catalog(newest_root.checkpoint.state);
+    co_return catalog.ok() ? catalog->topology : Topology();
+}
 
 // A replaced drive can lack a root, which only raises its count, so the lowest count of a write quorum is right.
 Task<Result<Topology>> discover_topology(const Config& config, DriveGroup& catalog_drives, const Root& catalog_root,

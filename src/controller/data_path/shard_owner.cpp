@@ -544,6 +544,7 @@ ShardStatus ShardOwner::get_status() const {
             .has_inherited_records = log_.has_inherited_records(),
             .lagging_member_mask = log_.get_root().get_lagging_slots(),
             .slow_member_mask = log_.get_slow_members(),
+            .vacated_slot_mask = log_.get_vacated_slots(),
             .load = load_.get_load(),
             .outage = log_.get_outage(),
             .holds = holds_->get_status(),

@@ -1,0 +1,103 @@
+#include "controller/control_plane/spare_pool.h"
+
+#include <ranges>
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kAnnouncementLifetime = 2s;
+constexpr Duration kRedundancyLifetime = 1s;
+constexpr Duration kFaultLifetime = 1min;
+constexpr Duration kMeasurementInterval = 250ms;
+
+bool has_failed(const DriveGroup& drive_group, size_t slot) {
+    const DriveHeartbeat::Reply& report = drive_group.get_report(slot);
+    return !has_slot(drive_group.get_responding_slots(), slot) || report.is_log_hung ||
+           (report.local_disk.refill_remaining_bytes > 0 && !report.local_disk.write_error.empty());
+}
+
+}  // namespace
+
+SparePool::SparePool(const Runtime& runtime, const Config& config, const DriveWatcher& drives,
+                     const CatalogService& catalog)
+    : runtime_(runtime), config_(config), drives_(drives), catalog_(catalog), tasks_(runtime.executor) {
+    tasks_.spawn(measure_failure_durations());
+}
+
+void SparePool::record_announcement(const NodeIdentity& drive, const AnnounceDrive& announcement) {
+    Entry& entry = entries_[drive.name];
+    const Instant now = runtime_.executor.get_time();
+    if (std::exchange(entry.process_id, drive.process_id) != drive.process_id) entry.fault_expiry_time = Instant::min();
+    const SpareState state = drive.index != kSpareIndex              ? SpareState::kReplaced
+                             : announcement.local_disk_error.empty() ? SpareState::kAvailable
+                                                                     : SpareState::kFaulty;
+    entry.status = {announcement.node,         state,        announcement.local_disk_error, announcement.data_capacity,
+                    announcement.was_replaced, drive.release};
+    entry.expiry_time = now + kAnnouncementLifetime;
+}
+
+void SparePool::record_fault(const std::string& name, std::string problem) {
+    Entry& entry = entries_.at(name);
+    entry.fault = std::move(problem);
+    entry.fault_expiry_time = runtime_.executor.get_time() + kFaultLifetime;
+}
+
+std::vector<SpareStatus> SparePool::list_spares() const {
+    std::map<std::string, SpareStatus> spares;
+    for (const DriveNodeConfig& node : config_.spares) spares[node.name] = {node};
+    for (size_t index = 0; catalog_.get_snapshot() && index < config_.drives.size(); ++index) {
+        if (catalog_.get_snapshot()->topology.get_slot_generation(index) > 0)
+            spares[config_.drives[index].name] = {config_.drives[index]};
+    }
+    const Instant now = runtime_.executor.get_time();
+    for (const auto& [name, entry] : entries_) {
+        SpareStatus& spare = spares[name] = now < entry.expiry_time ? entry.status : SpareStatus{entry.status.node};
+        if (spare.state != SpareState::kAvailable || now >= entry.fault_expiry_time) continue;
+        spare.state = SpareState::kFaulty;
+        spare.problem = entry.fault;
+    }
+    const std::shared_ptr<const Config> config = runtime_.directory->get_config();
+    for (const DriveNodeConfig& drive : config->drives) spares.erase(drive.name);
+    const auto statuses = std::views::values(spares);
+    return {statuses.begin(), statuses.end()};
+}
+
+// Both controllers measure, so a failover does not restart the timeout. A pause of this process counts as one interval.
+Task<> SparePool::measure_failure_durations() {
+    while (true) {
+        co_await sleep_for(kMeasurementInterval);
+        std::map<std::string, Duration> previous_durations = std::exchange(failure_durations_, {});
+        if (!catalog_.get_snapshot() || get_remaining_maintenance_duration() > 0s) continue;
+        const std::shared_ptr<const Config> config = runtime_.directory->get_config();
+        for (size_t index = 0; index < drives_.get_drive_group_count() * kDriveGroupSize; ++index) {
+            const DriveGroup& drive_group = drives_.get_drive_group(index / kDriveGroupSize);
+            // After an outage of the drive group or of this controller, the last drives to return get the full timeout.
+            if (count_slots(drive_group.get_responding_slots()) < kFenceQuorum ||
+                !has_failed(drive_group, index % kDriveGroupSize))
+                continue;
+            const std::string& name = config->drives[index].name;
+            failure_durations_[name] = previous_durations[name] + kMeasurementInterval;
+        }
+    }
+}
+
+std::vector<uint16_t> SparePool::list_overdue_drives() const {
+    std::vector<uint16_t> indexes;
+    if (get_remaining_maintenance_duration() > 0s) return indexes;
+    const std::shared_ptr<const Config> config = runtime_.directory->get_config();
+    for (size_t index = 0; index < config->drives.size(); ++index) {
+        const auto entry = failure_durations_.find(config->drives[index].name);
+        if (entry != failure_durations_.end() && entry->second > config_.drive.spare_timeout) indexes.push_back(index);
+    }
+    return indexes;
+}
+
+Duration SparePool::get_remaining_maintenance_duration() const {
+    const uint64_t end_time_ms =
+        catalog_.get_snapshot() ? catalog_.get_snapshot()->topology.maintenance_end_time_ms : 0;
+    return std::chrono::milliseconds(end_time_ms - std::min(end_time_ms, runtime_.executor.get_unix_time_ms()));
+}
+
+void SparePool::record_full_redundancy() { reuse_deadline_ = runtime_.executor.get_time() + kRedundancyLifetime; }
+
+}  // namespace vdarray

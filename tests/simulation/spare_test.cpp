@@ -1,0 +1,187 @@
+// Spares that replace drives.
+#include <gtest/gtest.h>
+
+#include "admin/spare_plan.h"
+#include "simulation/spare_schedules.h"
+
+namespace vdarray {
+namespace {
+
+void expect_no_violation(std::function<void(Script&)> steps, size_t spare_count, size_t drive_group_count = 1) {
+    const auto run_under_load = [&](Script& script) {
+        script.scenario.start_load();
+        steps(script);
+    };
+    const DirectedSchedule schedule{.steps = run_under_load,
+                                    .shard_count = 4,
+                                    .drive_group_count = drive_group_count,
+                                    .flush_age = 1s,
+                                    .has_hosts = true};
+    EXPECT_EQ(run_seed(1, make_spare_options(schedule, spare_count)).violation, std::nullopt);
+}
+
+void expect_spare_state(Scenario& scenario, const std::string& name, SpareState expected_state) {
+    scenario.expect_within("spare", 15s, [&]() -> std::string {
+        const ArrayStatus status = scenario.get_status(0).value();
+        for (const SpareStatus& spare : status.spares) {
+            if (spare.node.name == name && spare.state == expected_state) return "";
+        }
+        return fmt::format("{} does not have state {}", name, static_cast<int>(expected_state));
+    });
+}
+
+void expect_no_replacement(Script& script) {
+    script.wait_for(4 * kSimulatedSpareTimeout);
+    EXPECT_TRUE(script.scenario.array.get_catalog()->topology.slot_generations.empty());
+}
+
+std::vector<Script::FaultId> replace_drives(Script& script, const Script::Drives& drives) {
+    std::vector<Script::FaultId> faults;
+    for (const size_t index : drives) faults.push_back(script.injector.crash_drive(index, CrashMode::kPowerLoss));
+    for (const size_t index : drives) expect_slot_generation(script.scenario, index, 1);
+    script.scenario.expect_recovery();
+    return faults;
+}
+
+void restart_array(Script& script, const std::map<size_t, LogDamage>& damage = {}) {
+    for (const Script::FaultId fault : script.cut_power(damage)) script.injector.heal(fault);
+    script.scenario.expect_progress();
+    script.scenario.expect_recovery();
+}
+
+TEST(SpareTest, OutlivesEveryOriginalDrive) {
+    const auto steps = [](Script& script) {
+        for (size_t index = 0; index < 2 * kDriveGroupSize; index += 2) {
+            replace_drives(script, {index, index + 1});
+            script.injector.heal(script.crash_controller(index / 2 % kControllerCount));
+            script.scenario.expect_recovery();
+        }
+        restart_array(script);
+        // The originals return with their old logs, before the spares that have their slots.
+        const std::vector<Script::FaultId> original_faults = script.injector.list_faults();
+        const std::vector<Script::FaultId> faults = script.cut_power();
+        for (const Script::FaultId fault : original_faults) script.injector.heal(fault);
+        for (const Script::FaultId fault : std::span(faults).last(kControllerCount)) script.injector.heal(fault);
+        script.wait_for(5s);
+        script.injector.heal_all();
+        script.scenario.expect_recovery();
+        for (const DriveNodeConfig& drive : script.context.config.drives)
+            expect_spare_state(script.scenario, drive.name, SpareState::kAvailable);
+    };
+    expect_no_violation(steps, 2 * kDriveGroupSize, /*drive_group_count=*/2);
+}
+
+TEST(SpareTest, SparesThatLoseTheirLogsInAPowerCutGetTheirSlotsBack) {
+    const auto steps = [](Script& script) {
+        script.injector.heal(replace_drives(script, {0}).front());
+        replace_drives(script, {1});
+        EXPECT_EQ(script.scenario.array.drives[1].get_host(), "drive-00");
+        restart_array(script, {{0, LogDamage::kBlank}, {1, LogDamage::kBlank}});
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, FindsASpareThatOnlyThreeCatalogRootsName) {
+    const auto steps = [](Script& script) {
+        const Script::FaultId other = script.injector.crash_drive(1, CrashMode::kKill);
+        script.injector.crash_drive(0, CrashMode::kKill);
+        EXPECT_TRUE(
+            script.context.wait_until([&] { return script.scenario.array.drives[0].get_host() == "spare-00"; }, 10s));
+        const std::vector<Script::FaultId> faults = script.cut_power({{2, LogDamage::kBlank}, {3, LogDamage::kBlank}});
+        script.injector.heal(other);
+        for (const Script::FaultId fault : faults) script.injector.heal(fault);
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ReplacedDriveKeepsItsLogUntilTheArrayIsRedundant) {
+    const auto steps = [](Script& script) {
+        const Script::FaultId original = replace_drives(script, {0}).front();
+        const Script::FaultId other = script.injector.crash_drive(1, CrashMode::kKill);
+        script.injector.heal(original);
+        script.wait_for(4 * kSimulatedSpareTimeout);
+        expect_spare_state(script.scenario, "drive-00", SpareState::kReplaced);
+        script.injector.heal(other);
+        expect_spare_state(script.scenario, "drive-00", SpareState::kAvailable);
+        EXPECT_TRUE(script.scenario.array.drive_nodes[0].directory.files.empty());
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ReplacesNothingBeyondTheFailureBudget) {
+    const auto steps = [](Script& script) {
+        for (const size_t index : {7, 8, 9}) script.injector.pause_drive(index, ClockMode::kRunning);
+        expect_no_replacement(script);
+        script.injector.heal_all();
+        expect_no_replacement(script);
+    };
+    expect_no_violation(steps, 3, /*drive_group_count=*/2);
+}
+
+TEST(SpareTest, KeepsADriveThatOneControllerReaches) {
+    const auto steps = [](Script& script) {
+        script.injector.partition_drive(3, {"controller-0"}, LinkDirection::kBoth);
+        expect_no_replacement(script);
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, DriveThatReturnsDuringItsEvictionKeepsItsSlot) {
+    const auto steps = [](Script& script) {
+        auto& denials = script.context.simulation.get_bucket().faults.denials;
+        denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_strips_prefix(script.scenario.array_id)});
+        script.injector.pause_drive(3, ClockMode::kRunning);
+        expect_no_replacement(script);
+        EXPECT_EQ(script.scenario.array.get_catalog()->topology.evicted_drives, std::vector<uint16_t>{3});
+        script.injector.heal_all();
+        script.wait_for(2s);
+        denials.clear();
+        script.scenario.expect_recovery();
+        expect_no_replacement(script);
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ReplacesADriveWithAFailedLocalDiskAndDoesNotReuseIt) {
+    const auto steps = [](Script& script) {
+        script.scenario.array.drives[2].directory.error = absl::InternalError("injected local disk error");
+        expect_slot_generation(script.scenario, 2, 1);
+        script.scenario.expect_recovery();
+        expect_spare_state(script.scenario, "drive-02", SpareState::kFaulty);
+        EXPECT_EQ(count_available_spares(script.scenario.get_status(0).value()), 0);
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ReplacesADriveWithAHungLogDevice) {
+    const auto steps = [](Script& script) {
+        SimulatedDrive& drive = script.scenario.array.drives[2];
+        drive.device.latency = {.minimum = 1h, .maximum = 1h};
+        expect_slot_generation(script.scenario, 2, 1);
+        drive.crash(CrashMode::kKill);
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, SkipsASpareThatCannotReadTheBucket) {
+    const auto steps = [](Script& script) {
+        script.context.simulation.get_bucket().faults.denials.push_back({.host = "spare-00"});
+        replace_drives(script, {4});
+        EXPECT_EQ(script.scenario.array.drives[4].get_host(), "spare-01");
+        expect_spare_state(script.scenario, "spare-00", SpareState::kFaulty);
+    };
+    expect_no_violation(steps, 2);
+}
+
+class RandomSpareTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomSpareTest, PassesEveryCheck) {
+    EXPECT_EQ(run_seed(GetParam(), make_random_spare_options()).violation, std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSpareTest, testing::Range<uint64_t>(1, 21));
+
+}  // namespace
+}  // namespace vdarray
