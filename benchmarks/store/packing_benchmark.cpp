@@ -31,13 +31,14 @@ struct OpenSegment {
     void append_block(ByteSpan block) {
         data.append_bytes(block_count / 4 % kNarrowDataStripCount, block);
         if (++block_count % kBlocksPerSegment != 0) return;
-        uploads.push_back(std::exchange(data, SegmentData(kMiB)).finish_strips({}));
+        uploads.push_back(
+            std::exchange(data, SegmentData(kNarrowSegmentWidth, kMiB)).finish_strips(get_segment_keys({})));
         if (uploads.size() > 5) uploads.pop_front();
     }
 
-    SegmentData data{kMiB};
+    SegmentData data{kNarrowSegmentWidth, kMiB};
     size_t block_count = 0;
-    std::deque<std::array<Buffer, kDriveGroupSize>> uploads;
+    std::deque<SegmentData::Strips> uploads;
 };
 
 double measure_compression(bool is_compressible) {

@@ -40,13 +40,13 @@ Task<> PayloadFreeStorage::wait_for_object_store(size_t size, size_t request_cou
 Task<> PayloadFreeStorage::write_segment(ShardAddress shard, SegmentId id, SegmentData data) {
     const size_t strip_size = std::ranges::max(data.get_sizes());
     Segment& segment = segments_[{shard.shard, id}];
-    segment = {.size = kNarrowDataStripCount * strip_size, .file_begin = file_size_};
-    for (size_t index = 0; index < kNarrowDataStripCount; ++index) {
+    segment = {.size = id.get_data_strip_count() * strip_size, .file_begin = file_size_};
+    for (size_t index = 0; index < id.get_data_strip_count(); ++index) {
         segment.map_extents[index] = store_map_extents(data.get_strip(index));
     }
     segment.file_end = file_size_;
     stored_bytes_ += segment.size;
-    co_await wait_for_object_store(strip_size, kDriveGroupSize);
+    co_await wait_for_object_store(strip_size, id.get_width());
 }
 
 std::map<uint32_t, PayloadFreeStorage::MapExtent> PayloadFreeStorage::store_map_extents(ByteSpan strip) {
@@ -111,7 +111,7 @@ Task<std::vector<SegmentId>> PayloadFreeStorage::delete_segments(ShardAddress sh
 
 // Benchmarks have no crashes, and so no orphans.
 Task<Result<std::vector<ListedSegment>>> PayloadFreeStorage::list_segments(ShardAddress /*shard*/,
-                                                                           size_t /*min_strip_count*/) {
+                                                                           bool /*needs_all_strips*/) {
     co_return std::vector<ListedSegment>();
 }
 

@@ -22,7 +22,7 @@ public:
     Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> ids,
                                                  int max_attempt_count) override;
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
-    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override;
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, bool needs_all_strips) override;
 
     const Buffer& get_block() const { return block_; }
     uint64_t get_stored_bytes() const { return stored_bytes_; }  // Includes segments that are being written.
@@ -39,7 +39,7 @@ private:
         uint64_t size = 0;
         uint64_t file_begin = 0;
         uint64_t file_end = 0;
-        std::array<std::map<uint32_t, MapExtent>, kNarrowDataStripCount> map_extents;  // By offset in the strip.
+        std::array<std::map<uint32_t, MapExtent>, kWideDataStripCount> map_extents;  // By offset in the strip.
     };
 
     std::map<uint32_t, MapExtent> store_map_extents(ByteSpan strip);

@@ -23,6 +23,7 @@ struct Options {
     uint64_t rate = 250'000;
     double overwrite_count = 4;
     size_t size_divisor = 1;
+    size_t segment_width = kWideSegmentWidth;
 };
 
 class WriteAmplificationBenchmark {
@@ -51,6 +52,7 @@ public:
         const Totals before = get_totals();
         const Samples samples = run_load(options_.overwrite_count * block_count);
         const Totals after = get_totals();
+        const uint64_t capacity = exchange_pool_space().capacity_bytes;
         const auto get_increase = [&](double Totals::* member) { return after.*member - before.*member; };
         const double user_bytes = get_increase(&Totals::user_bytes);
         const double stored_bytes = get_increase(&Totals::flush_bytes) + get_increase(&Totals::collection_bytes) +
@@ -58,10 +60,10 @@ public:
         fmt::print("write amplification {:.2f} (flush {:.2f}, collection {:.2f}, map {:.3f}), {:.0f} PUTs per GB, ",
                    stored_bytes / user_bytes, get_increase(&Totals::flush_bytes) / user_bytes,
                    get_increase(&Totals::collection_bytes) / user_bytes, get_increase(&Totals::map_bytes) / user_bytes,
-                   kDriveGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
+                   options_.segment_width * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
         fmt::print("drive groups differ by at most {:.1f} points, ", 100 * samples.peak_fill_spread);
         fmt::print("disk use mean {:.1f}% peak {:.1f}%, unflushed peak {} MiB, backpressure in {:.2f}% of the time\n",
-                   100 * samples.stored_sum / samples.tick_count / capacity_, 100.0 * samples.peak_stored / capacity_,
+                   100 * samples.stored_sum / samples.tick_count / capacity, 100.0 * samples.peak_stored / capacity,
                    options_.size_divisor * samples.peak_unflushed / kMiB,
                    100.0 * samples.backpressure_count / samples.tick_count / kShardCount);
     }
@@ -120,7 +122,7 @@ private:
             fills.push_back(status.write_buffer_fill);
             usage.add_usage(status.usage);
         }
-        PoolSpace space = PoolSpace::make({{capacity_ / 2}, {capacity_ / 2}}, usage);
+        PoolSpace space = PoolSpace::make({{capacity_ / 2}, {capacity_ / 2}}, usage, options_.segment_width);
         space.write_buffer_scale = compute_write_buffer_scale(fills);
         for (const Shard& shard : shards_) shard.harness->pool_space = space;
         return space;
@@ -164,7 +166,9 @@ int main(int argc, char** argv) {
     vdarray::Options options;
     CLI::App app("Measures write amplification in the reference configuration.");
     app.option_defaults()->always_capture_default();
-    app.add_option("--fill", options.fill, "Live data as a share of capacity")->check(CLI::Range(0.05, 0.84));
+    app.add_option("--fill", options.fill, "Live data as a share of the capacity at segment width 7")
+        ->check(CLI::Range(0.05, 0.84));
+    app.add_option("--segment-width", options.segment_width, "store.segment_width")->check(CLI::IsMember({7, 14}));
     app.add_option("--hot-traffic", options.hot_traffic_fraction,
                    "0.5 is uniform; 0.9 sends 90% of the writes to 10% of the blocks")
         ->check(CLI::Range(0.5, 0.99));

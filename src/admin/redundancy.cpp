@@ -5,6 +5,7 @@
 #include "format/live_set_messages.h"
 
 #include "catalog/lost_map.h"
+#include "controller/pool_status.h"
 
 namespace vdarray {
 namespace {
@@ -140,10 +141,11 @@ Status check_local_disks_suffice(const ArrayStatus& status) {
     for (size_t index = 0; index < status.drives.size(); ++index) {
         const DriveStatus& drive = status.drives[index];
         if (drive.is_responding && drive.report.local_disk.is_complete) continue;
-        if (++incomplete_counts[index / kDriveGroupSize] <= kDriveGroupSize - kNarrowDataStripCount) continue;
+        const SegmentDrives drives = get_segment_drives(*status.config, status, index);
+        if (++incomplete_counts[drives.first_drive / kDriveGroupSize] <= kParityStripCount) continue;
         return make_error(StatusCode::kFailedPrecondition,
-                          "more than {} drives of drive group {} lack valid strips or live sets, or are down",
-                          kDriveGroupSize - kNarrowDataStripCount, index / kDriveGroupSize);
+                          "more than {} drives of {} lack valid strips or live sets, or are down", kParityStripCount,
+                          drives.describe_drive_groups());
     }
     for (const ShardStatus& shard : status.shards) {
         if (shard.owner && !shard.redundancy.is_pending) continue;

@@ -3,12 +3,16 @@
 namespace vdarray {
 namespace {
 
+bool has_reported_capacity(const DriveStatus& drive) {
+    return drive.report.array_id != 0 && drive.report.local_disk.capacity_bytes > 0;
+}
+
 DriveGroupCapacity get_drive_group_capacity(const Config& config, std::span<const DriveStatus> drives,
                                             uint64_t stored_bytes) {
     std::vector<uint64_t> capacities;
     size_t responding_count = 0;
     for (const DriveStatus& drive : drives) {
-        if (drive.report.array_id == 0 || drive.report.local_disk.capacity_bytes == 0) continue;
+        if (!has_reported_capacity(drive)) continue;
         capacities.push_back(drive.report.local_disk.capacity_bytes);
         responding_count += drive.is_responding;
     }
@@ -26,7 +30,7 @@ PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> dri
         drive_groups[index] = get_drive_group_capacity(config, drives.subspan(index * kDriveGroupSize, kDriveGroupSize),
                                                        usage.drive_group_bytes.get_bytes(index));
     }
-    PoolSpace pool = PoolSpace::make(std::move(drive_groups), std::move(usage));
+    PoolSpace pool = PoolSpace::make(std::move(drive_groups), std::move(usage), config.store.segment_width);
     const auto has_lost_bucket = [](const DriveStatus& drive) {
         return drive.is_responding && drive.report.object_store.access == BucketAccess::kLost;
     };
@@ -45,11 +49,32 @@ bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& 
     constexpr double kMaxStoredFraction = 1.1;  // Backpressure stops writes below this.
     for (size_t index = 0; index < drives.size(); ++index) {
         const size_t drive_group = index / kDriveGroupSize;
-        const bool exceeds_smallest_drive = kNarrowDataStripCount * drives[index].report.local_disk.capacity_bytes >
-                                            pool.drive_groups[drive_group].capacity_bytes;
+        const bool exceeds_smallest_drive = std::ranges::any_of(
+            drives.subspan(drive_group * kDriveGroupSize, kDriveGroupSize), [&](const DriveStatus& other) {
+                return has_reported_capacity(other) &&
+                       other.report.local_disk.capacity_bytes < drives[index].report.local_disk.capacity_bytes;
+            });
         if (exceeds_smallest_drive && get_stored_fraction(pool, drive_group) > kMaxStoredFraction) return true;
     }
     return false;
+}
+
+std::string SegmentDrives::describe_drive_groups() const {
+    const size_t first = first_drive / kDriveGroupSize;
+    return count == kDriveGroupSize ? fmt::format("drive group {}", first)
+                                    : fmt::format("drive groups {} and {}", first, first + 1);
+}
+
+SegmentDrives get_segment_drives(const Config& config, const ArrayStatus& status, size_t drive) {
+    const size_t drive_group = drive / kDriveGroupSize;
+    const auto has_wide_segments = [drive_group](const ShardStatus& shard) {
+        return shard.usage.drive_group_bytes.get_wide_bytes(drive_group) > 0;
+    };
+    const bool is_wide =
+        get_paired_drive_group(drive_group) < status.drives.size() / kDriveGroupSize &&
+        (config.store.segment_width == kWideSegmentWidth || std::ranges::any_of(status.shards, has_wide_segments));
+    const size_t width = is_wide ? kWideSegmentWidth : kNarrowSegmentWidth;
+    return {drive / width * width, width};
 }
 
 VolumeUsage get_volume_usage(const ArrayStatus& status, const Volume& volume) {

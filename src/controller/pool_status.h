@@ -11,6 +11,20 @@ PoolSpace make_pool_space(const Config& config, const ArrayStatus& status);
 // True if a drive is smaller than another of its drive group, and far too small for what that drive group stores. Its
 // drive.data_capacity is then probably wrong, and so is the capacity of `pool`.
 bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& pool);
+
+// The drives that share segments with one drive, including that drive.
+struct SegmentDrives {
+    std::span<const DriveStatus> get_statuses(const ArrayStatus& status) const {
+        return std::span(status.drives).subspan(first_drive, count);
+    }
+    std::string describe_drive_groups() const;
+
+    size_t first_drive = 0;
+    size_t count = 0;
+};
+// Returns the drive group of `drive`, and also the paired one if they can have wide segments.
+SegmentDrives get_segment_drives(const Config& config, const ArrayStatus& status, size_t drive);
+
 VolumeUsage get_volume_usage(const ArrayStatus& status, const Volume& volume);
 uint64_t get_used_bytes(const ArrayStatus& status, const Volume& volume);
 

@@ -61,23 +61,29 @@ bool is_valid_strip(ByteSpan strip, const StripKey& key) {
     return trailer == make_trailer(key, payload.size(), compute_crc32c(payload));
 }
 
-SegmentKeys get_segment_keys(ArrayId array_id, size_t drive_group, ShardId shard, SegmentId segment) {
+// The strips of a wide segment alternate between its drive groups.
+SegmentKeys get_segment_keys(ArrayId array_id, size_t first_drive_group, ShardId shard, SegmentId segment) {
     const size_t first_slot = get_first_slot(shard, segment);
     SegmentKeys keys;
-    for (size_t index = 0; index < kDriveGroupSize; ++index) {
-        const auto drive =
-            static_cast<uint16_t>(drive_group * kDriveGroupSize + (first_slot + index) % kDriveGroupSize);
-        keys[index] = {array_id, drive, shard, segment};
+    for (size_t slot = first_slot; slot < first_slot + kDriveGroupSize; ++slot) {
+        for (size_t offset = 0; offset < segment.get_drive_group_count(); ++offset) {
+            const auto drive =
+                static_cast<uint16_t>((first_drive_group + offset) * kDriveGroupSize + slot % kDriveGroupSize);
+            keys.push_back({array_id, drive, shard, segment});
+        }
     }
     return keys;
 }
 
 SegmentKeys get_segment_keys(const StripKey& key) {
-    return get_segment_keys(key.array_id, key.drive / kDriveGroupSize, key.shard, key.segment);
+    const size_t first_drive_group = key.drive / key.segment.get_width() * key.segment.get_drive_group_count();
+    return get_segment_keys(key.array_id, first_drive_group, key.shard, key.segment);
 }
 
 size_t get_strip_index(const StripKey& key) {
-    return (key.drive + kDriveGroupSize - get_first_slot(key.shard, key.segment)) % kDriveGroupSize;
+    const size_t slot_offset = (key.drive + kDriveGroupSize - get_first_slot(key.shard, key.segment)) % kDriveGroupSize;
+    const size_t drive_group_count = key.segment.get_drive_group_count();
+    return slot_offset * drive_group_count + key.drive / kDriveGroupSize % drive_group_count;
 }
 
 }  // namespace vdarray

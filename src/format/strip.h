@@ -1,7 +1,7 @@
 // The stored form of a strip, and the placement of a segment's strips. See docs/formats/strips.md.
 #pragma once
 
-#include <array>
+#include <absl/container/inlined_vector.h>
 
 #include "common/buffer.h"
 #include "format/object_keys.h"
@@ -16,10 +16,10 @@ void write_strip_trailer(MutableByteSpan strip, const StripKey& key, uint32_t pa
 // True if `strip` is complete, undamaged and was written for `key`.
 bool is_valid_strip(ByteSpan strip, const StripKey& key);
 
-// Indexed by strip index: kNarrowDataStripCount data strips, then the parity strips.
-using SegmentKeys = std::array<StripKey, kDriveGroupSize>;
+// Indexed by strip index: the data strips, then the parity strips.
+using SegmentKeys = absl::InlinedVector<StripKey, kWideSegmentWidth>;
 
-SegmentKeys get_segment_keys(ArrayId array_id, size_t drive_group, ShardId shard, SegmentId segment);
+SegmentKeys get_segment_keys(ArrayId array_id, size_t first_drive_group, ShardId shard, SegmentId segment);
 // Returns the keys of the segment that contains the strip `key`.
 SegmentKeys get_segment_keys(const StripKey& key);
 size_t get_strip_index(const StripKey& key);

@@ -83,11 +83,11 @@ Task<Result<Buffer>> BucketSegments::read_strip(ShardAddress shard, StripRead re
 
 Task<Result<Buffer>> BucketSegments::read_or_rebuild_strip(const ShardAddress& shard, const StripRead& read) const {
     const SegmentKeys keys = shard.get_strip_keys(read.segment);
-    ParityDecoder decoder(read.strip_index);
+    ParityDecoder decoder(keys.size(), read.strip_index);
     Status error = make_error(StatusCode::kDataLoss, "strip {} is missing or damaged, and parity cannot rebuild it",
                               format_object_key(keys[read.strip_index]));
-    for (size_t distance = 0; distance < kDriveGroupSize; ++distance) {
-        const size_t index = (read.strip_index + distance) % kDriveGroupSize;
+    for (size_t distance = 0; distance < keys.size(); ++distance) {
+        const size_t index = (read.strip_index + distance) % keys.size();
         Result<Buffer> bytes = co_await read_ranges(keys[index], read.ranges);
         if (!bytes.ok()) {
             if (!absl::IsNotFound(bytes.status()) && !absl::IsOutOfRange(bytes.status())) error = bytes.status();

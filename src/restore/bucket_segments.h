@@ -40,8 +40,7 @@ private:
                                                  int /*max_attempt_count*/) override {
         std::abort();
     }
-    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress /*shard*/,
-                                                           size_t /*min_strip_count*/) override {
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress /*shard*/, bool /*needs_all_strips*/) override {
         std::abort();
     }
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { std::abort(); }

@@ -45,7 +45,7 @@ Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMer
     co_return round_up(length, kSectorSize);
 }
 
-// The last element is the number of missing strips, or kDriveGroupSize for a run that could not be read.
+// The last element is the number of missing strips, or the segment's width for a run that could not be read.
 using SegmentDamage = std::set<std::tuple<ShardId, SegmentId, size_t>>;
 
 struct InspectionContext {
@@ -143,7 +143,7 @@ private:
 
     // The catalog's copy can predate an expansion. The strips of the added drives would be neither listed nor copied.
     Status check_drive_group(SegmentId segment) const {
-        const size_t min_drive_count = (address_.get_drive_group(segment) + 1) * kDriveGroupSize;
+        const size_t min_drive_count = (address_.get_drive_groups(segment).back() + 1) * kDriveGroupSize;
         if (min_drive_count <= catalog_.topology.drives.size()) return {};
         return make_error(StatusCode::kFailedPrecondition,
                           "array {:016x} was expanded after the last copy of its catalog, and shard {} has data on "
@@ -152,7 +152,7 @@ private:
     }
 
     void record_unreadable_run(const RunReference& run) {
-        context_.damage.emplace(address_.shard, run.address.segment, kDriveGroupSize);
+        context_.damage.emplace(address_.shard, run.address.segment, run.address.segment.get_width());
     }
 
     // Returns true if one of them is lost.
@@ -232,11 +232,11 @@ private:
         const std::pair key(address_.shard, segment.id);
         const bool reads_data = context_.options.reads_data && !context_.verified_segments.contains(key);
         const Result<std::vector<ArrayId>> array_ids =
-            co_await segments_.find_strips(segment.id, segment.stored_bytes / kNarrowDataStripCount, reads_data);
+            co_await segments_.find_strips(segment.id, segment.get_strip_payload_size(), reads_data);
         CO_RETURN_IF_ERROR(array_ids.status());
         result_.array_ids.insert(array_ids->begin(), array_ids->end());
-        if (array_ids->size() < kDriveGroupSize) {
-            missing_strip_counts_[segment.id] = kDriveGroupSize - array_ids->size();
+        if (array_ids->size() < segment.id.get_width()) {
+            missing_strip_counts_[segment.id] = segment.id.get_width() - array_ids->size();
         } else if (reads_data) {
             context_.verified_segments.insert(key);
         }
@@ -252,8 +252,7 @@ private:
             if (missing == missing_strip_counts_.end()) continue;
             result_.missing_strip_count += missing->second;
             context_.damage.emplace(address_.shard, segment.id, missing->second);
-            (kDriveGroupSize - missing->second < kNarrowDataStripCount ? lost_segments : degraded_segments)
-                .insert(segment.id);
+            (missing->second > kParityStripCount ? lost_segments : degraded_segments).insert(segment.id);
         }
         if (context_.options.finds_degraded_volumes && !degraded_segments.empty()) {
             const Result<AffectedDatasets> degraded = co_await find_datasets(degraded_segments);

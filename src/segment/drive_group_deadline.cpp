@@ -6,8 +6,6 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxFaultyDriveCount = kDriveGroupSize - kNarrowDataStripCount;
-constexpr size_t kMajorityCount = kDriveGroupSize / 2 + 1;
 constexpr Duration kPeakLifetime = 4s;
 constexpr Duration kMaxPeak = 1s;  // Otherwise three paused drives would extend their own deadline without limit.
 // The latency of the majority can include an outage of the object store.
@@ -33,24 +31,32 @@ Duration PeakLatencies::get_drive_group_peak(size_t drive_group) const {
         if (now < peak.expiry_time) latencies[slot] = peak.latency;
     }
     std::ranges::sort(latencies, std::greater());
-    return latencies[kMaxFaultyDriveCount];
+    return latencies[kParityStripCount];
 }
 
-DriveGroupDeadline::DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t drive_group)
-    : clock_(executor), peaks_(peaks), drive_group_(drive_group), start_time_(executor.get_time()), timer_(executor) {
+DriveGroupDeadline::DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t drive, size_t width)
+    : clock_(executor),
+      peaks_(peaks),
+      drive_group_(drive / kDriveGroupSize),
+      width_(width),
+      start_time_(executor.get_time()),
+      timer_(executor) {
     timer_.start(kTimeoutWithoutMajority, [this] { fail_outcomes(); });
 }
 
+// Half of a pair suffices, so that the failure of one drive group does not delay the flush of every shard.
 void DriveGroupDeadline::record_completion() {
-    if (++completed_count_ != kMajorityCount || !timer_.is_pending()) return;
+    if (++completed_count_ != divide_rounding_up(width_, 2) || !timer_.is_pending()) return;
     majority_latency_ = get_elapsed_time();
     check_deadline();
 }
 
 // The peak is read again when the timer fires, because an overload may have begun meanwhile.
 void DriveGroupDeadline::check_deadline() {
-    const Duration peak = std::min(peaks_.get_drive_group_peak(drive_group_), kMaxPeak);
-    const Duration latency = std::max(majority_latency_, peak);
+    Duration peak = peaks_.get_drive_group_peak(drive_group_);
+    if (width_ == kWideSegmentWidth)
+        peak = std::max(peak, peaks_.get_drive_group_peak(get_paired_drive_group(drive_group_)));
+    const Duration latency = std::max(majority_latency_, std::min(peak, kMaxPeak));
     const Duration timeout = latency + std::min(latency, kMaxWaitAfterMajority) + kSlack;
     if (get_elapsed_time() >= timeout) return fail_outcomes();
     timer_.start(start_time_ + timeout, [this] { check_deadline(); });

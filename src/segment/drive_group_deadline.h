@@ -25,11 +25,13 @@ private:
     std::vector<Peak> peaks_;
 };
 
-// The deadline for one request to each drive of a drive group. It follows the time that the majority takes and the
-// drive group's recent peak, so neither a slow object store nor a shortage of CPU makes a drive look slow.
+// The deadline for one request to each drive of a drive group, or of a pair of them. It follows the time that the
+// majority takes and the drive group's recent peak, so neither a slow object store nor a shortage of CPU makes a drive
+// look slow.
 class DriveGroupDeadline {
 public:
-    DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t drive_group);
+    // The drives are those of a segment of `width` that has a strip on `drive`.
+    DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t drive, size_t width);
 
     void record_completion();
     // Sets `outcome` to false at the deadline.
@@ -43,6 +45,7 @@ private:
     const Clock& clock_;
     const PeakLatencies& peaks_;
     const size_t drive_group_;
+    const size_t width_;
     const Instant start_time_;
     size_t completed_count_ = 0;
     Duration majority_latency_{};

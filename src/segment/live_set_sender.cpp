@@ -61,8 +61,7 @@ std::vector<LiveSetChange> LiveSetSender::take_changes(size_t drive) {
     Stream& stream = streams_[drive];
     std::vector<LiveSetChange> changes;
     for (const auto& [segment, strip_size] : stream.is_open ? stream.unsent_changes : segments_) {
-        if (options_.shard.get_drive_group(segment) == drive / kDriveGroupSize)
-            changes.push_back({segment, strip_size});
+        if (options_.shard.has_strip_on_drive(segment, drive)) changes.push_back({segment, strip_size});
     }
     stream.is_open = true;
     stream.unsent_changes.clear();
@@ -128,8 +127,10 @@ LiveSetReport LiveSetSender::get_report() const {
     // unavailable.
     for (const auto& [segment, lost_count] : lost_counts) {
         report.incomplete_segments.push_back(segment);
-        const size_t unavailable_count = lost_count + silent_counts[options_.shard.get_drive_group(segment)];
-        if (unavailable_count > kDriveGroupSize - kNarrowDataStripCount) report.unreadable_segments.insert(segment);
+        size_t unavailable_count = lost_count;
+        for (const size_t drive_group : options_.shard.get_drive_groups(segment))
+            unavailable_count += silent_counts[drive_group];
+        if (unavailable_count > kParityStripCount) report.unreadable_segments.insert(segment);
     }
     return report;
 }

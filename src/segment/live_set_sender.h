@@ -16,7 +16,7 @@ struct LiveSetReport {
     uint64_t lost_strip_count = 0;
     std::vector<SegmentId> incomplete_segments;  // Ascending: those with a lost strip.
     bool is_truncated = false;                   // A drive has more lost strips than a reply holds.
-    std::set<SegmentId> unreadable_segments;     // Fewer than kNarrowDataStripCount strips are available.
+    std::set<SegmentId> unreadable_segments;     // More than kParityStripCount strips are unavailable.
 };
 
 // Keeps every drive's copy of one shard's live set current. A drive gets its whole part once, and then increments.

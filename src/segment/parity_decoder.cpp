@@ -1,9 +1,6 @@
 #include "segment/parity_decoder.h"
 
 #include <algorithm>
-#include <bit>
-
-#include "common/erasure_code.h"
 
 namespace vdarray {
 
@@ -11,44 +8,43 @@ std::optional<Buffer> ParityDecoder::add_piece(size_t strip_index, Buffer bytes,
     for (const Piece& piece : pieces_) {
         if (piece.strip_index == strip_index && std::ranges::equal(piece.bytes, bytes)) return std::nullopt;
     }
-    const uint32_t new_piece_bit = 1U << pieces_.size();
+    pieces_.reserve(segment_width_);
     pieces_.push_back({strip_index, std::move(bytes)});
-    for (uint32_t piece_mask = new_piece_bit; piece_mask < 2 * new_piece_bit; ++piece_mask) {
-        if (std::popcount(piece_mask) != kNarrowDataStripCount || !has_distinct_strips(piece_mask)) continue;
-        Buffer candidate = compute_piece(piece_mask, target_index_);
-        if (!is_valid(candidate)) continue;
-        find_damaged_strips(piece_mask);
-        return candidate;
+    Inputs inputs{{strip_index, pieces_.back().bytes.data()}};
+    std::optional<Buffer> result = try_combinations(inputs, std::span(pieces_).first(pieces_.size() - 1), is_valid);
+    if (result) find_damaged_strips(inputs);
+    return result;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the depth is at most the number of data strips.
+std::optional<Buffer> ParityDecoder::try_combinations(Inputs& inputs, std::span<const Piece> candidates,
+                                                      Validator is_valid) const {
+    const size_t missing_count = segment_width_ - kParityStripCount - inputs.size();
+    if (missing_count == 0) {
+        Buffer result = compute_piece(inputs, target_index_);
+        return is_valid(result) ? std::optional(std::move(result)) : std::nullopt;
+    }
+    for (; candidates.size() >= missing_count; candidates = candidates.subspan(1)) {
+        const Piece& piece = candidates.front();
+        if (std::ranges::count(inputs, piece.strip_index, &ErasureCode::Piece::index) > 0) continue;
+        inputs.push_back({piece.strip_index, piece.bytes.data()});
+        if (std::optional<Buffer> result = try_combinations(inputs, candidates.subspan(1), is_valid)) return result;
+        inputs.pop_back();
     }
     return std::nullopt;
 }
 
-bool ParityDecoder::has_distinct_strips(uint32_t piece_mask) const {
-    uint32_t strip_mask = 0;
-    for (size_t index = 0; index < pieces_.size(); ++index) {
-        strip_mask |= (piece_mask >> index & 1) << pieces_[index].strip_index;
-    }
-    return std::popcount(strip_mask) == std::popcount(piece_mask);
-}
-
-Buffer ParityDecoder::compute_piece(uint32_t piece_mask, size_t strip_index) const {
-    std::array<ErasureCode::Piece, kNarrowDataStripCount> inputs;
-    for (ErasureCode::Piece& input : inputs) {
-        const Piece& piece = pieces_[std::countr_zero(piece_mask)];
-        input = {piece.strip_index, piece.bytes.data()};
-        piece_mask &= piece_mask - 1;
-    }
+Buffer ParityDecoder::compute_piece(const Inputs& inputs, size_t strip_index) const {
     Buffer result = Buffer::allocate(pieces_.front().bytes.size());
     const ErasureCode::Piece output{strip_index, result.data()};
-    get_strip_code(kNarrowSegmentWidth).compute_pieces(inputs, {&output, 1}, result.size());
+    get_strip_code(segment_width_).compute_pieces(inputs, {&output, 1}, result.size());
     return result;
 }
 
-void ParityDecoder::find_damaged_strips(uint32_t piece_mask) {
-    for (size_t index = 0; index < pieces_.size(); ++index) {
-        const Piece& piece = pieces_[index];
-        if ((piece_mask >> index & 1) == 0 &&
-            !std::ranges::equal(piece.bytes, compute_piece(piece_mask, piece.strip_index))) {
+void ParityDecoder::find_damaged_strips(const Inputs& valid_inputs) {
+    for (const Piece& piece : pieces_) {
+        if (std::ranges::count(valid_inputs, piece.bytes.data(), &ErasureCode::Piece::data) == 0 &&
+            !std::ranges::equal(piece.bytes, compute_piece(valid_inputs, piece.strip_index))) {
             damaged_strips_.push_back(piece.strip_index);
         }
     }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/erasure_code.h"
 
 namespace vdarray {
 
@@ -14,7 +16,8 @@ class ParityDecoder {
 public:
     using Validator = absl::FunctionRef<bool(ByteSpan)>;
 
-    explicit ParityDecoder(size_t target_index) : target_index_(target_index) {}
+    ParityDecoder(size_t segment_width, size_t target_index)
+        : segment_width_(segment_width), target_index_(target_index) {}
 
     // Tries each combination that includes the new piece, and returns the first valid result. All pieces have the same
     // size. A strip may contribute one piece per source.
@@ -28,10 +31,14 @@ private:
         Buffer bytes;
     };
 
-    Buffer compute_piece(uint32_t piece_mask, size_t strip_index) const;
-    bool has_distinct_strips(uint32_t piece_mask) const;
-    void find_damaged_strips(uint32_t piece_mask);
+    using Inputs = absl::InlinedVector<ErasureCode::Piece, kWideDataStripCount>;
 
+    // Completes `inputs` from `candidates` in each possible way. Leaves the combination of a valid result in `inputs`.
+    std::optional<Buffer> try_combinations(Inputs& inputs, std::span<const Piece> candidates, Validator is_valid) const;
+    Buffer compute_piece(const Inputs& inputs, size_t strip_index) const;
+    void find_damaged_strips(const Inputs& valid_inputs);
+
+    size_t segment_width_;
     size_t target_index_;
     std::vector<Piece> pieces_;
     std::vector<size_t> damaged_strips_;

@@ -13,7 +13,7 @@ constexpr size_t kEncodingUnit = 16 * kKiB;  // Of each strip.
 
 }  // namespace
 
-SegmentData::SegmentData(size_t strip_capacity) {
+SegmentData::SegmentData(size_t width, size_t strip_capacity) : strips_(width), sizes_(width - kParityStripCount) {
     for (Buffer& strip : strips_) strip = Buffer::allocate(strip_capacity + kStripTrailerSize);
 }
 
@@ -30,24 +30,25 @@ void SegmentData::append_bytes(size_t strip_index, ByteSpan bytes) {
 void SegmentData::encode_up_to(size_t end_offset) {
     while (encoded_size_ < end_offset) {
         const size_t length = std::min(kEncodingUnit, end_offset - encoded_size_);
-        std::array<ErasureCode::Piece, kDriveGroupSize> pieces;
-        for (size_t index = 0; index < kDriveGroupSize; ++index)
+        std::array<ErasureCode::Piece, kWideSegmentWidth> pieces;
+        for (size_t index = 0; index < strips_.size(); ++index)
             pieces[index] = {index, strips_[index].data() + encoded_size_};
-        const std::span<const ErasureCode::Piece> all_pieces(pieces);
-        get_strip_code(kNarrowSegmentWidth)
-            .compute_pieces(all_pieces.first(kNarrowDataStripCount), all_pieces.subspan(kNarrowDataStripCount), length);
-        for (const auto& [index, data] : pieces) checksums_[index] = compute_crc32c({data, length}, checksums_[index]);
+        const std::span<const ErasureCode::Piece> all_pieces(pieces.data(), strips_.size());
+        get_strip_code(strips_.size())
+            .compute_pieces(all_pieces.first(sizes_.size()), all_pieces.subspan(sizes_.size()), length);
+        for (const auto& [index, data] : all_pieces)
+            checksums_[index] = compute_crc32c({data, length}, checksums_[index]);
         encoded_size_ += length;
     }
 }
 
-std::array<Buffer, kDriveGroupSize> SegmentData::finish_strips(const SegmentKeys& keys) && {
+SegmentData::Strips SegmentData::finish_strips(const SegmentKeys& keys) && {
     const size_t payload_size = std::ranges::max(sizes_);
-    for (size_t index = 0; index < kNarrowDataStripCount; ++index) {
+    for (size_t index = 0; index < sizes_.size(); ++index) {
         std::fill_n(strips_[index].data() + sizes_[index], payload_size - sizes_[index], 0);
     }
     encode_up_to(payload_size);
-    for (size_t index = 0; index < kDriveGroupSize; ++index) {
+    for (size_t index = 0; index < strips_.size(); ++index) {
         strips_[index] = strips_[index].get_slice(0, payload_size + kStripTrailerSize);
         write_strip_trailer(strips_[index].get_span(), keys[index], checksums_[index]);
     }

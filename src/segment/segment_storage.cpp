@@ -36,37 +36,38 @@ public:
     }
 
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
-        connect_drive_group(shard.get_drive_group(segment));
+        connect_drive_group(shard.get_drive_groups(segment).back());
         return get_writer().write_segment(shard.get_strip_keys(segment), std::move(data));
     }
 
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
         const SegmentKeys keys = shard.get_strip_keys(read.segment);
-        if (!connect_drive_group(shard.get_drive_group(read.segment))) return reject_read(keys[read.strip_index]);
+        if (!connect_drive_group(shard.get_drive_groups(read.segment).back()))
+            return reject_read(keys[read.strip_index]);
         const bool is_shared = can_use_shared_link(keys[read.strip_index].drive, get_total_length(read.ranges));
         return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, shard.lineage, std::move(read));
     }
 
     Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> segments,
                                                  int max_attempt_count) override {
-        std::map<size_t, std::vector<SegmentKeys>> keys_by_drive_group;
+        std::map<size_t, std::vector<StripKey>> keys_by_drive_group;
         for (const SegmentId& segment : segments) {
             // A forced takeover can accept a catalog that predates an expansion.
-            const size_t drive_group = shard.get_drive_group(segment);
-            if (connect_drive_group(drive_group))
-                keys_by_drive_group[drive_group].push_back(shard.get_strip_keys(segment));
+            if (!connect_drive_group(shard.get_drive_groups(segment).back())) continue;
+            for (const StripKey& key : shard.get_strip_keys(segment))
+                keys_by_drive_group[key.drive / kDriveGroupSize].push_back(key);
         }
         SegmentWriter::Deletion deletion{max_attempt_count, runtime_.get_bucket_generation()};
         std::vector<Task<>> deletions;
         deletions.reserve(keys_by_drive_group.size());
         for (auto& [drive_group, keys] : keys_by_drive_group) {
-            deletions.push_back(get_writer().delete_segments(std::move(keys), deletion));
+            deletions.push_back(get_writer().delete_drive_group_strips(std::move(keys), deletion));
         }
         co_await await_all(std::move(deletions));
         co_return std::vector(deletion.remaining_segments.begin(), deletion.remaining_segments.end());
     }
 
-    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, bool needs_all_strips) override {
         StripCounts strip_counts;
         std::vector<Task<Status>> listings;
         listings.reserve(links_.size());
@@ -76,14 +77,16 @@ public:
         for (const Status& status : co_await await_all(std::move(listings))) CO_RETURN_IF_ERROR(status);
         std::vector<ListedSegment> segments;
         for (const auto& [segment, strips] : strip_counts) {
-            if (strips.count >= min_strip_count) segments.push_back({segment, strips.min_size});
+            if (!needs_all_strips || strips.count == segment.get_width())
+                segments.push_back({segment, strips.min_size});
         }
         co_return segments;
     }
 
     Task<Status> verify_objects(ShardAddress shard, SegmentId segment, HoldId hold_id) override {
         const SegmentKeys keys = shard.get_strip_keys(segment);
-        if (!connect_drive_group(shard.get_drive_group(segment))) co_return (co_await reject_read(keys[0])).status();
+        if (!connect_drive_group(shard.get_drive_groups(segment).back()))
+            co_return (co_await reject_read(keys[0])).status();
         co_return co_await verifier_.verify_objects(get_writer().get_links(), keys, hold_id);
     }
 
@@ -140,7 +143,7 @@ private:
             CO_RETURN_IF_ERROR(page.status());
             for (const FileEntry& object : *page) {
                 const std::optional<StripKey> key = parse_object_key(object.name);
-                if (!key || shard.get_drive_group(key->segment) != drive / kDriveGroupSize) continue;
+                if (!key || !shard.has_strip_on_drive(key->segment, drive)) continue;
                 ListedStrips& strips = strip_counts[key->segment];
                 strips = {strips.count + 1, std::min(strips.min_size, object.size)};
             }

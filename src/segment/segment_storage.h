@@ -1,4 +1,4 @@
-// Immutable segments, each striped over one drive group and the object store.
+// Immutable segments, each striped over one drive group or a pair of them, and over the object store.
 #pragma once
 
 #include "common/config.h"
@@ -11,23 +11,29 @@
 
 namespace vdarray {
 
+using SegmentDriveGroups = absl::InlinedVector<size_t, 2>;
+
 struct ShardAddress {
     ArrayId array_id = 0;
     ShardId shard = 0;
     size_t original_drive_group_count = 1;
     Lineage lineage;
 
-    size_t get_drive_group(SegmentId segment) const {
-        return get_segment_drive_group(shard, segment, original_drive_group_count);
+    SegmentDriveGroups get_drive_groups(SegmentId segment) const {
+        const size_t first = get_segment_drive_group(shard, segment, original_drive_group_count);
+        return segment.is_wide() ? SegmentDriveGroups{first, first + 1} : SegmentDriveGroups{first};
+    }
+    bool has_strip_on_drive(SegmentId segment, size_t drive) const {
+        return std::ranges::count(get_drive_groups(segment), drive / kDriveGroupSize) > 0;
     }
     SegmentKeys get_strip_keys(SegmentId segment) const {
-        return get_segment_keys(array_id, get_drive_group(segment), shard, segment);
+        return get_segment_keys(array_id, get_drive_groups(segment).front(), shard, segment);
     }
 };
 
 struct StripRead {
     SegmentId segment;
-    uint8_t strip_index = 0;  // Below kNarrowDataStripCount.
+    uint8_t strip_index = 0;  // Of a data strip.
     std::vector<ByteRange> ranges;
     // Checks the checksums in the concatenated ranges. Called on the caller's thread, once per candidate result.
     absl::AnyInvocable<bool(ByteSpan) const> is_valid;
@@ -47,7 +53,7 @@ public:
 
     virtual ~SegmentStorage() = default;
 
-    // Returns once all kDriveGroupSize strips are in the object store. Retries until then.
+    // Returns once all its strips are in the object store. Retries until then.
     virtual Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) = 0;
     // Returns bytes that passed `read.is_valid`: from the strip's drive, else rebuilt from other drives, else from the
     // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no
@@ -58,9 +64,10 @@ public:
     // Skips a segment whose drive group is not in the array.
     virtual Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> segments,
                                                          int max_attempt_count) = 0;
-    // Returns every segment with at least `min_strip_count` strips in the object store, or an error if a page failed.
-    virtual Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) = 0;
-    // Succeeds if all kDriveGroupSize objects of the segment had valid checksums after the creation of `hold_id`.
+    // Returns every segment with a strip in the object store or, with `needs_all_strips`, with all of them. Gives an
+    // error if a page failed.
+    virtual Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, bool needs_all_strips) = 0;
+    // Succeeds if all the objects of the segment had valid checksums after the creation of `hold_id`.
     virtual Task<Status> verify_objects(ShardAddress /*shard*/, SegmentId /*segment*/, HoldId /*hold_id*/) {
         co_return absl::UnimplementedError("this storage cannot verify objects");
     }

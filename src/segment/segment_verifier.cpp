@@ -27,7 +27,7 @@ Task<bool> verify_on_drive(DriveLink& link, VerifyObject request, DriveGroupDead
 }
 
 Task<Status> rebuild_object(Runtime runtime, StripKey key) {
-    ParityDecoder decoder(get_strip_index(key));
+    ParityDecoder decoder(key.segment.get_width(), get_strip_index(key));
     size_t strip_size = 0;
     for (const StripKey& sibling : get_segment_keys(key)) {
         if (sibling == key) continue;
@@ -45,7 +45,8 @@ Task<Status> rebuild_object(Runtime runtime, StripKey key) {
         write_strip_trailer(strip.get_span(), key, compute_crc32c(*payload));
         co_return co_await runtime.object_store.put_object(format_object_key(key), strip);
     }
-    co_return make_error(StatusCode::kDataLoss, "fewer than {} other objects are valid", kNarrowDataStripCount);
+    co_return make_error(StatusCode::kDataLoss, "fewer than {} other objects are valid",
+                         key.segment.get_data_strip_count());
 }
 
 }  // namespace
@@ -63,8 +64,8 @@ Task<Result<uint64_t>> verify_strip_object(Runtime runtime, StripKey key) {
 }
 
 Task<Status> SegmentVerifier::verify_objects(const DriveLinks& links, SegmentKeys keys, HoldId hold_id) {
-    const PeakLatencies no_peaks(runtime_.executor, kDriveGroupSize);
-    DriveGroupDeadline deadline(runtime_.executor, no_peaks, /*drive_group=*/0);
+    const PeakLatencies no_peaks(runtime_.executor, keys.size());
+    DriveGroupDeadline deadline(runtime_.executor, no_peaks, /*drive=*/0, keys.size());
     std::vector<Task<Status>> verifications;
     verifications.reserve(keys.size());
     for (const StripKey& key : keys)

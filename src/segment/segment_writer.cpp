@@ -12,7 +12,7 @@ namespace {
 constexpr int kFailureCountForOutage = 3;  // Single failures are normal for an object store.
 // In an outage, the other uploads wait in order. If all were retried, they would share the link when it ends, and no
 // segment would be complete until nearly all are.
-constexpr size_t kMaxOutageUploadCount = 2 * kDriveGroupSize;
+constexpr size_t kMaxOutageUploadCount = kWideSegmentWidth;
 // A drive waits for a hung deletion until object_store.request_timeout, while its segments count as stored.
 constexpr Duration kDeletionRepeatInterval = 3s;
 constexpr int kMaxDeletionRepetitionCount = 4;
@@ -30,12 +30,12 @@ SegmentWriter::SegmentWriter(const Runtime& runtime)
                                                "Failed uploads and deletions that the controller retried")) {}
 
 Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
-    std::array<Buffer, kDriveGroupSize> strips = std::move(data).finish_strips(keys);
-    written_bytes_.Increment(strips[0].size() * kDriveGroupSize);
-    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive / kDriveGroupSize);
+    SegmentData::Strips strips = std::move(data).finish_strips(keys);
+    written_bytes_.Increment(strips[0].size() * strips.size());
+    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive, keys.size());
     std::vector<Task<>> writes;
-    writes.reserve(kDriveGroupSize);
-    for (size_t index = 0; index < kDriveGroupSize; ++index) {
+    writes.reserve(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
         writes.push_back(write_strip(keys[index], std::move(strips[index]), deadline));
     }
     co_await await_all(std::move(writes));
@@ -49,14 +49,12 @@ Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, DriveGroupDeadline
     deadline.record_completion();
 }
 
-Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments, Deletion& deletion) {
-    ASSERT_INVARIANT(!segments.empty() && segments.size() <= SegmentStorage::kDeletionBatchSize, "segment_count={}",
-                     segments.size());
+Task<> SegmentWriter::delete_drive_group_strips(std::vector<StripKey> keys, Deletion& deletion) {
+    ASSERT_INVARIANT(!keys.empty() && keys.size() <= SegmentStorage::kDeletionBatchSize * kDriveGroupSize,
+                     "strip_count={}", keys.size());
     std::array<DeleteStrips, kDriveGroupSize> requests;
-    for (const SegmentKeys& keys : segments) {
-        for (const StripKey& key : keys) requests[key.drive % kDriveGroupSize].keys.push_back(key);
-    }
-    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kDriveGroupSize);
+    for (const StripKey& key : keys) requests[key.drive % kDriveGroupSize].keys.push_back(key);
+    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive, kDriveGroupSize);
     std::vector<Task<>> deletions;
     deletions.reserve(kDriveGroupSize);
     for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline, deletion));

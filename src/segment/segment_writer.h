@@ -27,8 +27,8 @@ public:
     void add_link(std::unique_ptr<DriveLink> link) { links_.push_back(std::move(link)); }
 
     Task<> write_segment(SegmentKeys keys, SegmentData data);
-    // `segments` belong to one drive group.
-    Task<> delete_segments(std::vector<SegmentKeys> segments, Deletion& deletion);
+    // `keys` are all the strips that up to kDeletionBatchSize segments have on one drive group.
+    Task<> delete_drive_group_strips(std::vector<StripKey> keys, Deletion& deletion);
     const DriveLinks& get_links() const { return links_; }
 
 private:

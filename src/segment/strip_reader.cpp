@@ -13,7 +13,7 @@
 namespace vdarray {
 namespace {
 
-constexpr int kHedgeDelayFactor = 5;  // Above the tail of a busy worker, to which each rebuild adds 5 reads.
+constexpr int kHedgeDelayFactor = 5;  // Above the tail of a busy worker, to which each rebuild adds 5 or 12 reads.
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr int kMedianStepDivisor = 16;
 // Damage in transit and drives that are briefly unavailable must not be reported as data loss.
@@ -21,7 +21,7 @@ constexpr int kDataLossAttemptCount = 4;
 constexpr int kLimitedAttemptCount = 8;
 constexpr Duration kDriveRetryInterval = 200ms;  // While a read waits for the object store.
 constexpr Duration kObjectHedgeDelay = 1s;
-// If the object store is slow or down, every read is late or fails, and each would add 6 requests.
+// If the object store is slow or down, every read is late or fails, and each would add 6 or 13 requests.
 constexpr size_t kMaxObjectHedgeCount = 16;
 constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 
@@ -40,7 +40,7 @@ public:
           read_(read),
           request_(request),
           size_(request.get_size()),
-          decoder_(read.strip_index),
+          decoder_(keys.size(), read.strip_index),
           timer_(executor_),
           object_reads_(executor_) {}
 
@@ -54,8 +54,11 @@ public:
             if (result_) co_return *std::move(result_);
             if (pending_count_ > 0) co_await handle_overdue_drive(drive_timeout);
         }
-        if (!result_) co_await read_other_drives(drive_timeout);
-        if (!result_) co_await read_objects();
+        const bool prefers_drives = pending_count_ > 0 || has_enough_available_drives();
+        if (!result_ && prefers_drives) co_await read_other_drives(drive_timeout);
+        if (!result_) co_await read_own_object();
+        if (!result_ && !prefers_drives) co_await read_other_drives(drive_timeout);
+        if (!result_) co_await read_other_objects();
         // With the objects, a drive that is slower than the bucket can have the last missing strip.
         if (!result_ && can_drives_succeed()) co_await wait_for_sources(drive_timeout);
         if (!result_ && !absl::IsUnavailable(get_error())) co_await check_object_store();
@@ -65,6 +68,7 @@ public:
 
 private:
     DriveLink& get_link(size_t strip_index) const { return *reader_.links_[keys_[strip_index].drive]; }
+    size_t get_data_strip_count() const { return keys_.size() - kParityStripCount; }
     bool is_responsive(size_t strip_index) const {
         return get_link(strip_index).get_state() == DriveLink::State::kResponsive;
     }
@@ -72,10 +76,20 @@ private:
     // False under general overload, when a rebuild would only multiply the load.
     bool is_rebuild_faster() const {
         size_t responsive_count = 0;
-        for (size_t index = 0; index < kDriveGroupSize; ++index) {
+        for (size_t index = 0; index < keys_.size(); ++index) {
             responsive_count += index != read_.strip_index && is_responsive(index);
         }
-        return responsive_count >= kNarrowDataStripCount;
+        return responsive_count >= get_data_strip_count();
+    }
+
+    bool has_enough_available_drives() const {
+        size_t available_count = 0;
+        for (size_t index = 0; index < keys_.size(); ++index) {
+            if (get_link(index).get_state() == DriveLink::State::kUnavailable) continue;
+            if (index == read_.strip_index && !calls_[index]) return true;
+            available_count += index != read_.strip_index;
+        }
+        return available_count >= get_data_strip_count();
     }
 
     // Resumes when there is a result, when every source has answered, or after `timeout`.
@@ -91,18 +105,18 @@ private:
         if (!result_ && pending_count_ > 0) reader_.hedge_count_.Increment();
     }
 
-    // Asks only 5 at first, if that many are responsive. A read that is late already asks all 6.
+    // Asks only as many as a rebuild needs at first, if that many are responsive. A read that is late already asks all.
     Task<> read_other_drives(Duration timeout) {
         const bool has_choice = pending_count_ == 0 && is_rebuild_faster();
-        for (size_t index = 0, count = 0; index < kDriveGroupSize && (!has_choice || count < kNarrowDataStripCount);
+        for (size_t index = 0, count = 0; index < keys_.size() && (!has_choice || count < get_data_strip_count());
              ++index) {
             if (index == read_.strip_index || (has_choice && !is_responsive(index))) continue;
-            start_drive_read(index);
+            if (!calls_[index]) start_drive_read(index);
             ++count;
         }
         if (can_drives_succeed()) co_await wait_for_pieces();
         if (result_) co_return;
-        for (size_t index = 0; index < kDriveGroupSize; ++index) {
+        for (size_t index = 0; index < keys_.size(); ++index) {
             if (!calls_[index]) start_drive_read(index);
         }
         if (can_drives_succeed()) co_await wait_for_pieces();
@@ -110,7 +124,7 @@ private:
     }
 
     Task<> wait_for_pieces() {
-        co_await wait_for_sources(reader_.get_hedge_delay(kNarrowDataStripCount * size_));
+        co_await wait_for_sources(reader_.get_hedge_delay(get_data_strip_count() * size_));
         for (std::optional<DriveCall>& call : calls_) {
             if (call && !result_) call->mark_overdue();
         }
@@ -119,21 +133,25 @@ private:
     bool can_drives_succeed() const {
         const std::optional<DriveCall>& own_call = calls_[read_.strip_index];
         if (own_call && own_call->is_pending()) return true;
-        return pending_count_ > 0 && pending_count_ + piece_count_ >= kNarrowDataStripCount;
+        return pending_count_ > 0 && pending_count_ + piece_count_ >= get_data_strip_count();
     }
 
-    Task<> read_objects() {
+    bool can_hedge() const { return reader_.object_hedge_count_ < kMaxObjectHedgeCount; }
+
+    Task<> read_own_object() {
         reader_.object_read_count_.Increment();
         start_object_read(read_.strip_index);
-        const auto can_hedge = [this] { return reader_.object_hedge_count_ < kMaxObjectHedgeCount; };
         do {
             co_await await_with_timeout(wait_for_objects(), kObjectHedgeDelay);
         } while (!result_ && object_reads_.get_task_count() > 0 && !can_hedge());
+    }
+
+    Task<> read_other_objects() {
         const bool is_hedge = object_reads_.get_task_count() > 0 || absl::IsUnavailable(object_error_);
         if (result_ || (is_hedge && !can_hedge())) co_return;
         reader_.object_hedge_count_ += is_hedge;
         const absl::Cleanup finish_hedge = [&reader = reader_, is_hedge] { reader.object_hedge_count_ -= is_hedge; };
-        for (size_t index = 0; index < kDriveGroupSize; ++index) {
+        for (size_t index = 0; index < keys_.size(); ++index) {
             if (index != read_.strip_index) start_object_read(index);
         }
         co_await wait_for_objects();
@@ -155,7 +173,7 @@ private:
     }
 
     void retry_drives() {
-        for (size_t index = 0; index < kDriveGroupSize; ++index) {
+        for (size_t index = 0; index < keys_.size(); ++index) {
             if (calls_[index] && calls_[index]->is_pending()) {
                 calls_[index]->mark_overdue();
             } else if (!received_strips_[index]) {
@@ -216,9 +234,9 @@ private:
 
     // An absent object does not show a deletion, as the bucket can have lost it.
     bool can_silent_drives_help() const {
-        if (answered_drives_.all()) return false;  // `received_strips_` includes damaged copies.
+        if (answered_drives_.count() == keys_.size()) return false;  // `received_strips_` includes damaged copies.
         const bool is_own_drive_silent = !answered_drives_[read_.strip_index];
-        return (received_strips_ | ~answered_drives_).count() >= kNarrowDataStripCount ||
+        return (answered_drives_ & ~received_strips_).count() <= kParityStripCount ||
                (is_own_drive_silent && received_strips_.any());
     }
 
@@ -245,14 +263,14 @@ private:
     std::optional<Buffer> result_;
     size_t pending_count_ = 0;  // Of `calls_`.
     size_t piece_count_ = 0;
-    std::bitset<kDriveGroupSize> answered_drives_;  // By strip index.
-    std::bitset<kDriveGroupSize> received_strips_;
+    std::bitset<kWideSegmentWidth> answered_drives_;  // By strip index.
+    std::bitset<kWideSegmentWidth> received_strips_;
     Instant own_start_time_;
     bool is_object_absent_ = false;
     Status object_error_;
     std::optional<Promise<>> wakeup_;
     Timer timer_;
-    std::array<std::optional<DriveCall>, kDriveGroupSize> calls_;
+    std::array<std::optional<DriveCall>, kWideSegmentWidth> calls_;
     TaskScope object_reads_;
 };
 

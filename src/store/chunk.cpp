@@ -23,8 +23,8 @@ struct StripBatch {
 };
 
 bool is_address_valid(const ChunkAddress& address) {
-    return address.strip_index < kNarrowDataStripCount && address.length > 0 && address.length <= kMaxChunkLength &&
-           address.get_end_offset() > address.offset;
+    return address.strip_index < address.segment.get_data_strip_count() && address.length > 0 &&
+           address.length <= kMaxChunkLength && address.get_end_offset() > address.offset;
 }
 
 // Records each chunk's checksum in `batch.results`.

@@ -61,9 +61,10 @@ constexpr size_t kMinUpperSegmentCount = 64;
 constexpr size_t kMinSmallSegmentCount = 16;
 constexpr double kMaxSmallSegmentFraction = 1.0 / 16;
 
-// One pass encrypts this many segments plus this fraction of the shard. The cooldown then leaves time for other work.
-constexpr size_t kMinEncryptedSegmentCount = 4;
-constexpr double kEncryptedFraction = 1.0 / 16;
+// One pass encrypts or widens this many segments plus this fraction of the shard. The cooldown then leaves time for
+// other work.
+constexpr size_t kMinRewrittenSegmentCount = 4;
+constexpr double kRewrittenFraction = 1.0 / 16;
 
 double get_free_bytes(const PoolSpace& pool) {
     return std::max(0.0, 1 - get_stored_fraction(pool)) * pool.capacity_bytes;
@@ -196,8 +197,8 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const auto& [shard, history, pool, mean_pool_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
                  is_idle, is_cooldown_over, jitter, start_draw, small_segment_count, bytes_to_move,
-                 bytes_flushed_during_pass, bytes_flushed_during_deletion, write_buffer_size,
-                 has_plaintext_to_encrypt] = input;
+                 bytes_flushed_during_pass, bytes_flushed_during_deletion, write_buffer_size, has_plaintext_to_encrypt,
+                 has_segments_to_widen] = input;
     if (shard.stored_bytes == 0 || pool.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const double share = get_shard_share(shard, pool);
@@ -223,9 +224,10 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         plan.max_relocated_bytes = std::max(plan.max_relocated_bytes, segment_size);
     }
 
-    if (has_plaintext_to_encrypt) {
-        plan.bytes_to_encrypt = kMinEncryptedSegmentCount * segment_size + kEncryptedFraction * shard.stored_bytes;
-    }
+    const uint64_t max_rewritten_bytes =
+        kMinRewrittenSegmentCount * segment_size + kRewrittenFraction * shard.stored_bytes;
+    if (has_plaintext_to_encrypt) plan.bytes_to_encrypt = max_rewritten_bytes;
+    if (has_segments_to_widen && is_cooldown_over) plan.bytes_to_widen = max_rewritten_bytes;
 
     // Until a pass has merged them, upper runs are assumed to consist of overwrites.
     const uint64_t garbage_bytes = shard.stored_bytes - shard.live_bytes;
@@ -259,7 +261,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments || has_plaintext_to_encrypt))
         return plan;
     plan.bytes_to_move = bytes_to_move;
-    if (is_merge_due(input) || (is_cooldown_over && plan.is_rebalancing())) return plan;
+    if (is_merge_due(input) || (is_cooldown_over && (plan.is_rebalancing() || has_segments_to_widen))) return plan;
     return std::nullopt;
 }
 

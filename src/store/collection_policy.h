@@ -38,7 +38,7 @@ struct CollectionInput {
     CollectionHistory history;
     PoolSpace pool;
     double mean_pool_unflushed_bytes = 0;  // Over the last seconds.
-    size_t segment_block_capacity = 0;
+    size_t segment_block_capacity = 0;     // Of a narrow segment.
     uint64_t pending_deletion_bytes = 0;
     bool is_idle = false;            // No record has arrived for a while.
     bool is_cooldown_over = false;   // Enough time has passed since the last pass to start one that is not urgent.
@@ -50,6 +50,7 @@ struct CollectionInput {
     uint64_t bytes_flushed_during_deletion = 0;  // Likewise.
     uint64_t write_buffer_size = 0;              // Of a controller.
     bool has_plaintext_to_encrypt = false;
+    bool has_segments_to_widen = false;
 };
 
 struct CollectionPlan {
@@ -64,6 +65,7 @@ struct CollectionPlan {
     uint64_t min_pipeline_bytes = 0;
     uint64_t min_segment_size = 0;  // A smaller segment is a victim whatever its garbage.
     uint64_t bytes_to_encrypt = 0;  // So are segments with plaintext, up to this many live bytes.
+    uint64_t bytes_to_widen = 0;    // Likewise for the narrow segments on a drive group that needs_wide_segments().
     DriveGroupBytes bytes_to_move;  // If not empty, the only victims are this many bytes of each drive group.
     PoolSpace pool;                 // At the start of the pass.
 };

@@ -166,7 +166,8 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
                             .bytes_flushed_during_pass = bytes_flushed_during_pass_,
                             .bytes_flushed_during_deletion = bytes_flushed_during_deletion,
                             .write_buffer_size = write_buffer_size_,
-                            .has_plaintext_to_encrypt = has_plaintext_to_encrypt(runs)});
+                            .has_plaintext_to_encrypt = has_plaintext_to_encrypt(runs),
+                            .has_segments_to_widen = has_segments_to_widen(runs)});
 }
 
 size_t Compactor::count_small_segments(const RunList& runs) const {
@@ -182,6 +183,16 @@ bool Compactor::has_plaintext_to_encrypt(const RunList& runs) const {
     size_t segment_count = 0;
     for (const RunPointer& run : runs) segment_count += run->plaintext_segment_count;
     return cipher_.is_active() && segment_count > unreadable_segments_.size();
+}
+
+bool Compactor::has_segments_to_widen(const RunList& runs) const {
+    size_t segment_count = 0;
+    for (const RunPointer& run : runs) {
+        for (const auto& [drive_group, count] : run->narrow_segment_counts) {
+            if (needs_wide_segments(pool_, drive_group)) segment_count += count;
+        }
+    }
+    return segment_count > unreadable_segments_.size();
 }
 
 // Returns the longest series of adjacent runs of one tier.

@@ -35,6 +35,7 @@ private:
     void abandon_pass(const RunList& runs, const Run* unreadable_run);
     SpaceUsage get_deletion_usage() const;
     bool has_plaintext_to_encrypt(const RunList& runs) const;
+    bool has_segments_to_widen(const RunList& runs) const;
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
     Task<> collect_garbage(CollectionPlan plan);

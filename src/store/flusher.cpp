@@ -26,8 +26,9 @@ Flusher::Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buff
       reader_(reader),
       last_recovered_sequence_(options.last_recovered_sequence),
       flush_age_(options.config.store.flush_age),
-      max_flush_count_(get_segment_pipeline_depth(options.config.store.strip_size)),
-      segment_size_(kNarrowDataStripCount * options.config.store.strip_size),
+      strip_size_(options.config.store.strip_size),
+      segment_size_(kNarrowDataStripCount * strip_size_),
+      max_flush_count_(get_segment_pipeline_depth(segment_size_)),
       scope_(options.runtime.executor) {}
 
 void Flusher::start_flushing() {
@@ -41,6 +42,7 @@ void Flusher::request_flush(Sequence sequence) {
 }
 
 void Flusher::set_pool_space(const PoolSpace& pool) {
+    segment_size_ = pool.get_data_strip_count() * strip_size_;
     is_pool_full_ = is_pool_full(pool);
     const uint64_t credit = get_flush_credit(pool, buffer_.get_size(), segment_size_, log_.is_nearly_full());
     space_credit_ = std::min<int64_t>(space_credit_, 0) + credit;

@@ -41,8 +41,9 @@ private:
     BlockReader& reader_;
     const Sequence last_recovered_sequence_;
     const Duration flush_age_;
+    const uint64_t strip_size_;
+    uint64_t segment_size_;
     const size_t max_flush_count_;
-    const uint64_t segment_size_;
     Sequence requested_sequence_ = 0;
     // A flush starts only while this is positive, and subtracts its size.
     int64_t space_credit_ = std::numeric_limits<int64_t>::max();

@@ -11,8 +11,8 @@ constexpr size_t kResidentRunSizeDivisor = 32;
 JobRunner::JobRunner(const StoreOptions& options)
     : random_(options.runtime.random), threads_(options.background_threads) {
     const StoreMetrics metrics(options.runtime.metrics);
-    const auto allocator = std::make_shared<SegmentAllocator>(options.epoch, options.log_drive_group,
-                                                              kNarrowDataStripCount * options.config.store.strip_size);
+    const auto allocator =
+        std::make_shared<SegmentAllocator>(options.epoch, options.log_drive_group, options.config.store.strip_size);
     for (const BackgroundThread& thread : threads_) {
         contexts_.push_back({.executor = thread.tasks->get_executor(),
                              .reader = {*thread.storage, options.address},

@@ -14,9 +14,9 @@ public:
         const std::lock_guard lock(mutex_);
         expected_bytes_ = size;
     }
-    void add_written_bytes(size_t drive_group, uint64_t size) {
+    void add_written_bytes(std::span<const size_t> drive_groups, uint64_t size) {
         const std::lock_guard lock(mutex_);
-        written_bytes_.add_bytes(drive_group, size);
+        written_bytes_.add_segment_bytes(drive_groups, size);
     }
     void add_to_usage(SpaceUsage& usage) const {
         const std::lock_guard lock(mutex_);

@@ -42,7 +42,7 @@ std::vector<LiveSetChange> compute_changes(const RunList& old_runs, const RunLis
     visit_segments(old_runs, new_runs, [&](const SegmentUsage& segment) { strip_sizes[segment.id] = 0; });
     visit_segments(new_runs, old_runs, [&](const SegmentUsage& segment) {
         if (strip_sizes.erase(segment.id) > 0) return;
-        strip_sizes[segment.id] = segment.stored_bytes / kNarrowDataStripCount + kStripTrailerSize;
+        strip_sizes[segment.id] = segment.get_strip_payload_size() + kStripTrailerSize;
     });
     std::vector<LiveSetChange> changes;
     for (const auto& [segment, strip_size] : strip_sizes) changes.push_back({segment, strip_size});

@@ -135,7 +135,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
     if (!state.ok()) co_return record_open_failure(state.status());
     state_ = *state;
     if (!encoded_state.empty() && encoded_state.front() == 1)
-        state_.drive_group_bytes.add_bytes(jobs_.get_address().get_drive_group({}), state_.stored_bytes);
+        state_.drive_group_bytes.add_segment_bytes(jobs_.get_address().get_drive_groups({}), state_.stored_bytes);
     std::span<const RunReference> references = state->runs;
     RunList runs;
     Duration timeout = kFirstLoadTimeout;
@@ -216,14 +216,13 @@ RunPointer Manifest::make_placeholder(const RunList& loaded_runs) const {
         });
     }
     RunUsage& usage = placeholder->usage = get_usage();
-    std::vector<uint64_t>& sizes = placeholder->drive_group_bytes.sizes = state_.drive_group_bytes.sizes;
+    placeholder->drive_group_bytes = state_.drive_group_bytes;
     // A restore that drops runs stores totals of 0.
     const auto subtract_bytes = [](uint64_t& total, uint64_t size) { total -= std::min(total, size); };
     for (const RunPointer& run : loaded_runs) {
         subtract_bytes(usage.stored_bytes, run->usage.stored_bytes);
         if (run->footer.tier == kBottomTier) subtract_bytes(usage.live_bytes, run->usage.live_bytes);
-        for (size_t index = 0; index < sizes.size(); ++index)
-            subtract_bytes(sizes[index], run->drive_group_bytes.get_bytes(index));
+        placeholder->drive_group_bytes.subtract_bytes(run->drive_group_bytes);
     }
     return placeholder;
 }

@@ -1,6 +1,7 @@
 // The local disks of all drive groups form one pool. See docs/block-map.md and journal/capacity-pool.md.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "common/types.h"
@@ -10,13 +11,22 @@ namespace vdarray {
 // A byte count for each drive group.
 struct DriveGroupBytes {
     uint64_t get_bytes(size_t drive_group) const { return drive_group < sizes.size() ? sizes[drive_group] : 0; }
+    uint64_t get_wide_bytes(size_t drive_group) const {
+        return drive_group < wide_sizes.size() ? wide_sizes[drive_group] : 0;
+    }
+    uint64_t get_narrow_bytes(size_t drive_group) const { return get_bytes(drive_group) - get_wide_bytes(drive_group); }
     uint64_t get_total() const;
     void add_bytes(size_t drive_group, int64_t size);
     void add_bytes(const DriveGroupBytes& other);
+    // Divides `size` among the `drive_groups` of one segment.
+    void add_segment_bytes(std::span<const size_t> drive_groups, int64_t size);
+    // No count falls below 0.
+    void subtract_bytes(const DriveGroupBytes& other);
 
     std::vector<uint64_t> sizes;
+    std::vector<uint64_t> wide_sizes;  // The part of `sizes` that is in wide segments.
 
-    VDARRAY_FIELDS(sizes)
+    VDARRAY_FIELDS(sizes, kSinceVersion4, wide_sizes)
 };
 
 // Of a shard or of the pool. Sizes count data strips only, without parity.
@@ -42,6 +52,8 @@ struct SpaceUsage {
 struct DriveGroupCapacity {
     uint64_t capacity_bytes = 0;  // 0 if the drive group is not in use.
     bool is_available = true;     // False beyond its failure budget, when its segments are read from the bucket.
+    // What `capacity_bytes` would gain if the narrow segments of the pair were rewritten as wide ones.
+    uint64_t pending_capacity_bytes = 0;
 };
 
 // Of the shards that one controller owns.
@@ -54,9 +66,18 @@ struct ControllerBacklog {
 
 // What each store is told about the pool and about the other shards of its controller.
 struct PoolSpace {
-    static PoolSpace make(std::vector<DriveGroupCapacity> drive_groups, SpaceUsage usage);
+    // `drive_groups` have their capacities for narrow segments. In the result, each capacity is the stored bytes plus
+    // what the free space holds at `segment_width`.
+    static PoolSpace make(std::vector<DriveGroupCapacity> drive_groups, SpaceUsage usage,
+                          size_t segment_width = kNarrowSegmentWidth);
+
+    // True if new segments should span `drive_group` and its paired one.
+    bool takes_wide_segments(size_t drive_group) const;
+    // Of the widest new segments.
+    size_t get_data_strip_count() const { return takes_wide_segments(0) ? kWideDataStripCount : kNarrowDataStripCount; }
 
     uint64_t capacity_bytes = 0;
+    size_t segment_width = kNarrowSegmentWidth;
     SpaceUsage usage;  // Sum over the shards of both controllers.
     std::vector<DriveGroupCapacity> drive_groups;
     // The shard may use this multiple of StoreOptions::write_buffer_size. See compute_write_buffer_scale().
@@ -84,6 +105,9 @@ double get_bytes_until_full(const PoolSpace& pool);
 double get_max_live_fraction(const PoolSpace& pool);
 // Becomes true at least 5% of the capacity in writes before is_pool_full().
 bool is_pool_nearly_full(const PoolSpace& pool);
+
+// True if space is scarce, and rewriting the narrow segments of `drive_group` as wide ones would add capacity.
+bool needs_wide_segments(const PoolSpace& pool, size_t drive_group);
 
 // Returns how many bytes a shard with `unflushed_bytes` may flush in the next heartbeat interval.
 uint64_t get_flush_credit(const PoolSpace& pool, uint64_t unflushed_bytes, uint64_t segment_size,

@@ -109,7 +109,7 @@ ChunkLocation RunFooter::register_chunk(const ChunkAddress& address) {
     if (segments.empty() || segments.back().id != address.segment)
         segments.push_back({.id = address.segment, .has_plaintext = false});
     uint32_t& stored_bytes = segments.back().stored_bytes;
-    stored_bytes = std::max<uint32_t>(stored_bytes, kNarrowDataStripCount * address.get_end_offset());
+    stored_bytes = std::max<uint32_t>(stored_bytes, address.segment.get_data_strip_count() * address.get_end_offset());
     return {static_cast<uint32_t>(segments.size() - 1), address.offset, address.length, address.strip_index};
 }
 
@@ -123,8 +123,11 @@ Run::Run(const ShardAddress& shard, RunReference reference, RunFooter stored_foo
     for (const SegmentUsage& segment : footer.segments) {
         usage.stored_bytes += segment.stored_bytes;
         usage.live_bytes += segment.live_bytes;
-        drive_group_bytes.add_bytes(shard.get_drive_group(segment.id), segment.stored_bytes);
-        if (segment.live_block_count > 0 && !is_partial()) segment_sizes.push_back(segment.stored_bytes);
+        drive_group_bytes.add_segment_bytes(shard.get_drive_groups(segment.id), segment.stored_bytes);
+        if (segment.live_block_count > 0 && !is_partial()) {
+            segment_sizes.push_back(segment.stored_bytes);
+            if (!segment.id.is_wide()) ++narrow_segment_counts[shard.get_drive_groups(segment.id).front()];
+        }
         if (segment.has_plaintext && !segment.is_released()) {
             ++plaintext_segment_count;
             plaintext_bytes += segment.stored_bytes;

@@ -27,6 +27,7 @@ struct SegmentUsage {
     bool has_plaintext = true;  // In any block, live or not.
 
     bool is_released() const { return stored_bytes == 0; }
+    uint32_t get_strip_payload_size() const { return stored_bytes / id.get_data_strip_count(); }
     uint32_t get_garbage_bytes() const { return stored_bytes - live_bytes; }
     double get_live_fraction() const { return static_cast<double>(live_bytes) / stored_bytes; }
     VDARRAY_FIELDS(id, stored_bytes, live_bytes, live_block_count, kSinceVersion4, has_plaintext)
@@ -174,6 +175,7 @@ struct Run {
     RunFooter footer;
     RunUsage usage;
     DriveGroupBytes drive_group_bytes;
+    std::map<size_t, size_t> narrow_segment_counts;  // By drive group: those with live blocks.
     std::vector<uint32_t> segment_sizes;  // Ascending: the stored bytes of each segment that has live blocks.
     size_t plaintext_segment_count = 0;
     uint64_t plaintext_bytes = 0;  // The stored bytes of those segments.

@@ -29,9 +29,9 @@ constexpr Duration kReadGracePeriod = 10ms;
 
 // Each batch then frees the same fraction of every drive group's segments.
 void interleave_drive_groups(std::vector<SegmentUsage>& segments, const ShardAddress& shard) {
-    std::map<size_t, std::vector<SegmentUsage>> segments_by_drive_group;
+    std::map<SegmentDriveGroups, std::vector<SegmentUsage>> segments_by_drive_group;
     for (const SegmentUsage& segment : segments)
-        segments_by_drive_group[shard.get_drive_group(segment.id)].push_back(segment);
+        segments_by_drive_group[shard.get_drive_groups(segment.id)].push_back(segment);
     std::multimap<double, SegmentUsage> segments_by_fraction;
     for (const auto& [drive_group, members] : segments_by_drive_group) {
         for (size_t index = 0; index < members.size(); ++index)
@@ -50,7 +50,7 @@ std::vector<SegmentUsage> select_orphans(std::vector<SegmentUsage> segments, con
 }
 
 Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
-    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*min_strip_count=*/1);
+    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*needs_all_strips=*/false);
     CO_RETURN_IF_ERROR(listed.status());
     std::vector<SegmentUsage> segments;
     for (const ListedSegment& segment : *listed) segments.push_back({.id = segment.id});
@@ -82,7 +82,7 @@ void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments, RunLi
 Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs) {
     const Instant start_time = scope_.get_executor().get_time();
     for (const SegmentUsage& segment : segments) {
-        local_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), segment.stored_bytes);
+        local_bytes_.add_segment_bytes(jobs_.get_address().get_drive_groups(segment.id), segment.stored_bytes);
     }
     co_await commit_segment_floor(segments);
     if (!segments.empty()) {
@@ -140,7 +140,8 @@ Task<> SegmentDeleter::drop_local_copies(std::span<const SegmentUsage> segments)
     co_await sleep_for(kReadGracePeriod);
     segments_died_.notify_all();
     for (const SegmentUsage& segment : segments) {
-        local_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
+        local_bytes_.add_segment_bytes(jobs_.get_address().get_drive_groups(segment.id),
+                                       -int64_t{segment.stored_bytes});
         dropped_bytes_ += segment.stored_bytes;
     }
 }

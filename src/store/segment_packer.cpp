@@ -15,16 +15,16 @@ constexpr BlockKey kBlocksPerDatabasePage = 4;
 
 }  // namespace
 
-size_t get_segment_block_capacity(size_t strip_size) {
+size_t get_segment_block_capacity(size_t strip_size, size_t data_strip_count) {
     constexpr size_t kRunBytesPerBlock = 20;
     constexpr size_t kRunBytesPerStrip = 512;
-    return kNarrowDataStripCount * ((strip_size - kRunBytesPerStrip) /
-                                    (kBlockSize + kEncryptionOverhead + kChunkTrailerSize + kRunBytesPerBlock));
+    return data_strip_count * ((strip_size - kRunBytesPerStrip) /
+                               (kBlockSize + kEncryptionOverhead + kChunkTrailerSize + kRunBytesPerBlock));
 }
 
-size_t get_segment_pipeline_depth(size_t strip_size) {
+size_t get_segment_pipeline_depth(uint64_t segment_size) {
     constexpr size_t kPipelineBytes = 100 * kMiB;  // 500 MB/s at an upload latency of 200 ms.
-    return std::clamp<size_t>(kPipelineBytes / (kNarrowDataStripCount * strip_size), 3, 20);
+    return std::clamp<size_t>(kPipelineBytes / segment_size, 3, 20);
 }
 
 SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters, Placement placement,
@@ -32,8 +32,7 @@ SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& c
     : context_(context),
       counters_(counters),
       placement_(placement),
-      pipeline_depth_(std::max(get_segment_pipeline_depth(context.strip_size),
-                               1 + min_pipeline_bytes / (kNarrowDataStripCount * context.strip_size))),
+      min_pipeline_bytes_(min_pipeline_bytes),
       scope_(context.executor) {}
 
 ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum) {
@@ -55,7 +54,7 @@ ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t 
 size_t SegmentPacker::compute_stripe_unit(BlockKey key) const {
     const size_t min_unit = std::min<size_t>(context_.strip_size / 64, 16 * kKiB);
     if (key == kMapChunkKey || key - previous_key_ > kMaxClusteredKeyDistance) return min_unit;
-    const size_t unit = std::clamp<size_t>(expected_size_ / (2 * kNarrowDataStripCount), min_unit,
+    const size_t unit = std::clamp<size_t>(expected_size_ / (2 * segment_id_.get_data_strip_count()), min_unit,
                                            std::min(context_.strip_size / 4, kMaxClusteredStripeUnit));
     return key / kBlocksPerDatabasePage == previous_key_ / kBlocksPerDatabasePage ? unit + min_unit : unit;
 }
@@ -69,8 +68,9 @@ void SegmentPacker::select_strip(size_t size, size_t stripe_unit) {
         if (sizes[strip_index_] + size <= context_.strip_size) return;
         seal_segment();
     }
-    segment_.emplace(context_.strip_size);
     segment_id_ = context_.allocator->allocate_id(placement_);
+    segment_.emplace(segment_id_.get_width(), context_.strip_size);
+    strip_index_ %= segment_id_.get_data_strip_count();
 }
 
 void SegmentPacker::seal_segment() {
@@ -79,12 +79,11 @@ void SegmentPacker::seal_segment() {
 }
 
 Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
-    const size_t size = kNarrowDataStripCount * std::ranges::max(data.get_sizes());
+    const size_t size = id.get_data_strip_count() * std::ranges::max(data.get_sizes());
     ++in_flight_count_;
-    const size_t drive_group = context_.reader.shard.get_drive_group(id);
-    context_.allocator->refund_space(drive_group, placement_,
-                                     1 - 1.0 * size / (kNarrowDataStripCount * context_.strip_size));
-    if (context_.size) context_.size->add_written_bytes(drive_group, size);
+    context_.allocator->refund_space(id, placement_,
+                                     1 - 1.0 * size / (id.get_data_strip_count() * context_.strip_size));
+    if (context_.size) context_.size->add_written_bytes(context_.reader.shard.get_drive_groups(id), size);
     co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));
     --in_flight_count_;
     counters_.segments.Increment();
@@ -94,7 +93,9 @@ Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
 
 Task<> SegmentPacker::yield_thread() {
     co_await sleep_for(0ns);
-    while (in_flight_count_ + 1 >= pipeline_depth_) co_await segment_written_.wait();
+    const size_t pipeline_depth =
+        std::max(get_segment_pipeline_depth(get_segment_capacity()), 1 + min_pipeline_bytes_ / get_segment_capacity());
+    while (in_flight_count_ + 1 >= pipeline_depth) co_await segment_written_.wait();
 }
 
 Task<> SegmentPacker::wait_until_written() {

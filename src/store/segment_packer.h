@@ -5,9 +5,9 @@
 namespace vdarray {
 
 // Returns how many uncompressed blocks fit in one segment together with their run.
-size_t get_segment_block_capacity(size_t strip_size);
+size_t get_segment_block_capacity(size_t strip_size, size_t data_strip_count = kNarrowDataStripCount);
 // Returns how many segments one writer, or one shard's flush, is filling or writing at a time.
-size_t get_segment_pipeline_depth(size_t strip_size);
+size_t get_segment_pipeline_depth(uint64_t segment_size);
 
 // Packs chunks into as many segments as they need, and writes each one as soon as it is full. Strips are padded to a
 // common length, so they are filled evenly.
@@ -34,13 +34,15 @@ public:
 private:
     // Returns by how many bytes the current strip may exceed the shortest one, if the chunk of `key` is added to it.
     size_t compute_stripe_unit(BlockKey key) const;
+    // Of the current segment, or else of the last one.
+    uint64_t get_segment_capacity() const { return segment_id_.get_data_strip_count() * context_.strip_size; }
     void select_strip(size_t size, size_t stripe_unit);
     Task<> write_segment(SegmentId id, SegmentData data);
 
     const JobContext& context_;
     const SegmentCounters& counters_;
     const Placement placement_;
-    const size_t pipeline_depth_;
+    const uint64_t min_pipeline_bytes_;
     std::optional<SegmentData> segment_;
     SegmentId segment_id_;
     uint8_t strip_index_ = 0;

@@ -27,6 +27,10 @@ int64_t get_bytes_to_reclaim(const CollectionPlan& plan, std::span<const Segment
     return plan.get_bytes_to_reclaim(garbage_bytes, live_bytes);
 }
 
+uint64_t get_bytes_per_drive_group(const SegmentUsage& segment) {
+    return segment.stored_bytes / segment.id.get_drive_group_count();
+}
+
 // The segments that die together lie on random drive groups. Further victims keep the other drive groups as empty.
 void add_balancing_victims(const ShardAddress& shard, const CollectionPlan& plan,
                            std::span<const SegmentUsage> segments, std::span<const uint32_t> candidates,
@@ -41,8 +45,10 @@ void add_balancing_victims(const ShardAddress& shard, const CollectionPlan& plan
     uint64_t relocated_bytes = 0;
     const auto release_segment = [&](const SegmentUsage& segment) {
         relocated_bytes += segment.live_bytes;
-        const size_t index = shard.get_drive_group(segment.id);
-        if (fills.contains(index)) fills[index] -= 1.0 * segment.stored_bytes / drive_groups[index].capacity_bytes;
+        for (const size_t index : shard.get_drive_groups(segment.id)) {
+            if (fills.contains(index))
+                fills[index] -= 1.0 * get_bytes_per_drive_group(segment) / drive_groups[index].capacity_bytes;
+        }
     };
     std::vector<bool> is_victim(segments.size());
     for (const uint32_t index : victims) is_victim[index] = true;
@@ -53,7 +59,8 @@ void add_balancing_victims(const ShardAddress& shard, const CollectionPlan& plan
     for (const uint32_t index : candidates) {
         const SegmentUsage& segment = segments[index];
         if (is_victim[index] || segment.get_live_fraction() > kMaxBalancingVictimLiveFraction ||
-            fills[shard.get_drive_group(segment.id)] <= max_fill)
+            std::ranges::any_of(shard.get_drive_groups(segment.id),
+                                [&](size_t group) { return fills[group] <= max_fill; }))
             continue;
         if (relocated_bytes + segment.live_bytes > plan.max_relocated_bytes) return;
         victims.push_back(index);
@@ -81,22 +88,31 @@ std::vector<uint32_t> rank_segments(std::span<const SegmentUsage> segments,
 std::vector<uint32_t> select_victims(const ShardAddress& shard, const CollectionPlan& plan,
                                      std::span<const SegmentUsage> segments, std::vector<uint32_t> candidates) {
     const auto get_id = [&](uint32_t index) { return segments[index].id; };
-    // Moving young segments has no lasting effect, because their blocks are soon overwritten.
-    if (plan.is_rebalancing()) std::ranges::sort(candidates, {}, get_id);
+    // Moving young segments has no lasting effect, because their blocks are soon overwritten. Narrow segments go first,
+    // because only they can make one drive group of a pair fuller than the other.
+    if (plan.is_rebalancing())
+        std::ranges::sort(candidates, {},
+                          [&](uint32_t index) { return std::pair(get_id(index).is_wide(), get_id(index)); });
     int64_t bytes_to_reclaim = get_bytes_to_reclaim(plan, segments);
     DriveGroupBytes moved_bytes;
     uint64_t relocated_bytes = 0;
     uint64_t encrypted_bytes = 0;
+    uint64_t widened_bytes = 0;
     std::vector<uint32_t> victims;
     for (const uint32_t index : candidates) {
         const SegmentUsage& segment = segments[index];
-        const size_t drive_group = shard.get_drive_group(segment.id);
+        const SegmentDriveGroups drive_groups = shard.get_drive_groups(segment.id);
+        const auto has_bytes_to_move = [&](size_t drive_group) {
+            return moved_bytes.get_bytes(drive_group) + get_bytes_per_drive_group(segment) / 2 <
+                   plan.bytes_to_move.get_bytes(drive_group);
+        };
+        const bool needs_widening = !segment.id.is_wide() && needs_wide_segments(plan.pool, drive_groups.front());
         const bool is_victim =
             plan.is_rebalancing()
-                ? moved_bytes.get_bytes(drive_group) + segment.stored_bytes / 2 <
-                      plan.bytes_to_move.get_bytes(drive_group)
+                ? std::ranges::any_of(drive_groups, has_bytes_to_move)
                 : segment.stored_bytes < plan.min_segment_size ||
                       (segment.has_plaintext && encrypted_bytes < plan.bytes_to_encrypt) ||
+                      (needs_widening && widened_bytes < plan.bytes_to_widen) ||
                       (bytes_to_reclaim > 0 && segment.get_live_fraction() <= plan.max_victim_live_fraction);
         if (!is_victim) continue;
         // The first victim is always taken, so that collection continues without free space.
@@ -105,7 +121,8 @@ std::vector<uint32_t> select_victims(const ShardAddress& shard, const Collection
         bytes_to_reclaim -= segment.get_garbage_bytes();
         relocated_bytes += segment.live_bytes;
         if (segment.has_plaintext) encrypted_bytes += segment.live_bytes;
-        moved_bytes.add_bytes(drive_group, segment.stored_bytes);
+        if (needs_widening) widened_bytes += segment.live_bytes;
+        moved_bytes.add_segment_bytes(drive_groups, segment.stored_bytes);
     }
     if (!plan.is_rebalancing()) add_balancing_victims(shard, plan, segments, candidates, victims);
     // Blocks of similar age tend to be overwritten at a similar rate, so they are kept together.

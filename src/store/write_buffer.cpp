@@ -26,9 +26,9 @@ WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
       cache_(options.write_cache),
       jobs_(jobs),
       capacity_(options.write_buffer_size),
-      pipeline_size_(get_segment_pipeline_depth(options.config.store.strip_size) * kNarrowDataStripCount *
-                     options.config.store.strip_size),
-      segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
+      pipeline_size_(get_segment_pipeline_depth(kNarrowDataStripCount * options.config.store.strip_size) *
+                     kNarrowDataStripCount * options.config.store.strip_size),
+      strip_block_capacity_(get_segment_block_capacity(options.config.store.strip_size, /*data_strip_count=*/1)),
       last_recovered_sequence_(options.last_recovered_sequence),
       flush_age_(options.config.store.flush_age),
       generation_(get_checkpoint_generation(options.checkpoint)),
@@ -45,13 +45,16 @@ WriteBuffer::~WriteBuffer() {
 }
 
 void WriteBuffer::set_compression_ratio(double ratio) {
-    limits_.block_count = segment_block_capacity_ *
+    compression_ratio_ = ratio;
+    limits_.block_count = data_strip_count_ * strip_block_capacity_ *
                           std::clamp<double>(kCompressionRatioMargin * ratio, 1, Memtable::kMaxCompressionRatio);
     // Overwrites add no blocks but still occupy memory and the log, so they too must lead to a flush.
     limits_.size = std::min(2 * limits_.block_count * kBlockSize, capacity_ / kMinMemtableCount);
 }
 
 void WriteBuffer::set_pool_space(const PoolSpace& pool) {
+    data_strip_count_ = pool.get_data_strip_count();
+    set_compression_ratio(compression_ratio_);
     // Flushes that finish behind a stuck one free no memory, and so are no progress.
     const Duration commit_delay = finished_flush_count_ > 0 ? get_time() - commit_progress_time_ : 0ns;
     throttle_.update_conditions(

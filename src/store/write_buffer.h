@@ -101,7 +101,9 @@ private:
     JobRunner& jobs_;
     const uint64_t capacity_;
     const uint64_t pipeline_size_;
-    const size_t segment_block_capacity_;
+    const size_t strip_block_capacity_;
+    size_t data_strip_count_ = kNarrowDataStripCount;
+    double compression_ratio_ = 1;
     const Sequence last_recovered_sequence_;
     const Duration flush_age_;
     Memtable::Limits limits_;

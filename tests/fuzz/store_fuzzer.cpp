@@ -31,8 +31,8 @@ public:
         return fake.delete_segments(shard, std::move(ids), max_attempt_count);
     }
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
-    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
-        return fake.list_segments(shard, min_strip_count);
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, bool needs_all_strips) override {
+        return fake.list_segments(shard, needs_all_strips);
     }
 
     FakeSegmentStorage fake;
@@ -72,7 +72,8 @@ void run_fuzz_input(const FuzzInput& chunks) {
     Simulation simulation;
     BoundedStorage storage(simulation.get_random());
     for (const Bytes& chunk : std::span(chunks).subspan(1)) {
-        storage.fake.segments[{kWriterEpoch, chunk[0] / kNarrowDataStripCount}][chunk[0] % kNarrowDataStripCount]
+        storage.fake.segments.try_emplace({kWriterEpoch, chunk[0] / kNarrowDataStripCount}, kNarrowDataStripCount)
+            .first->second[chunk[0] % kNarrowDataStripCount]
             .assign(chunk.begin() + 1, chunk.end());
     }
     StoreHarness harness(simulation, storage, kSettings, {.segment_floor = {kWriterEpoch, 256}, .state = chunks[0]});

@@ -45,7 +45,8 @@ void BucketDamage::keep_segments_readable(bool excludes_failed_drives) {
     for (const auto& [name, data] : lost_objects_) {
         const std::optional<StripKey> key = parse_object_key(name);
         if (!key || !scenario_.live_data_monitor.may_be_live(*key)) continue;
-        if (std::cmp_less(std::ranges::count_if(get_segment_keys(*key), is_available), kNarrowDataStripCount)) {
+        if (std::cmp_less(std::ranges::count_if(get_segment_keys(*key), is_available),
+                          key->segment.get_data_strip_count())) {
             bucket_.objects[name] = data;
         }
     }

@@ -17,7 +17,7 @@ public:
 
     void replace_objects(Objects objects);
     void remove_objects(double probability);
-    // Puts lost objects back until each segment has kNarrowDataStripCount strips, counting the valid files of all
+    // Puts lost objects back until each segment lacks at most kParityStripCount strips, counting the valid files of all
     // drives or, if `excludes_failed_drives`, of those that the failure budget does not count as failed.
     void keep_segments_readable(bool excludes_failed_drives);
 

@@ -17,7 +17,8 @@ bool has_unavailable_segment(Scenario& scenario, ShardId shard) {
     };
     return std::ranges::any_of(scenario.live_data_monitor.list_undeleted_strips(), [&](const StripKey& key) {
         return key.array_id == scenario.array_id && key.shard == shard &&
-               std::cmp_less(std::ranges::count_if(get_segment_keys(key), is_available), kNarrowDataStripCount);
+               std::cmp_less(std::ranges::count_if(get_segment_keys(key), is_available),
+                             key.segment.get_data_strip_count());
     });
 }
 
@@ -36,10 +37,15 @@ bool has_full_log(Scenario& scenario, ShardId shard) {
 bool is_pool_overfull(Scenario& scenario) {
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
         const ArrayStatus status = scenario.get_status(controller).value_or(ArrayStatus{});
-        uint64_t stored_bytes = 0;
-        for (const ShardStatus& shard : status.shards) stored_bytes += shard.usage.stored_bytes;
-        if (stored_bytes > status.drives.size() / kDriveGroupSize * kNarrowDataStripCount *
-                               scenario.context.config.drive.data_capacity)
+        const Config& config = scenario.context.config;
+        SpaceUsage usage;
+        for (const ShardStatus& shard : status.shards) usage.add_usage(shard.usage);
+        const std::vector<DriveGroupCapacity> drive_groups(status.drives.size() / kDriveGroupSize,
+                                                           {config.get_drive_group_capacity()});
+        if (usage.stored_bytes >
+            PoolSpace::make(drive_groups, usage,
+                            status.config ? status.config->store.segment_width : kNarrowSegmentWidth)
+                .capacity_bytes)
             return true;
     }
     return false;

@@ -14,7 +14,7 @@ constexpr int kMaxHealthySampleCount = 14;
 // Reads the strips of one shard from the archive.
 class ArchiveStorage final : public SegmentStorage {
 public:
-    using Archive = std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kDriveGroupSize>>;
+    using Archive = std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kWideSegmentWidth>>;
 
     explicit ArchiveStorage(const Archive& archive) : archive_(archive) {}
 
@@ -35,8 +35,7 @@ public:
                                                  int /*max_attempt_count*/) override {
         std::abort();
     }
-    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress /*shard*/,
-                                                           size_t /*min_strip_count*/) override {
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress /*shard*/, bool /*needs_all_strips*/) override {
         std::abort();
     }
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }

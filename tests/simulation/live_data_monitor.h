@@ -50,7 +50,7 @@ private:
     RunContext& context_;
     SimulatedArray& array_;
     DriveObserver& observer_;
-    std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kDriveGroupSize>> archive_;
+    std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kWideSegmentWidth>> archive_;
     std::map<SegmentName, std::pair<Duration, std::string>> first_removals_;  // The time and a description.
     std::vector<StripKey> uploaded_strips_;
     std::set<SegmentName> deleted_segments_;  // A node has deleted one of their objects.

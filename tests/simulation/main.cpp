@@ -40,6 +40,8 @@ int main(int argument_count, char** arguments) {
         ->check(CLI::IsMember(recoveries));
     app.add_flag_callback(
         "--spares", [&] { options = make_random_spare_options(); }, "Add spares, and drive failures that use them");
+    bool is_wide = false;
+    app.add_flag("--wide", is_wide, "Write segments of 12 data and 2 parity strips");
 #ifdef VDARRAY_RULE_MUTATIONS
     app.add_option_function<std::string>(
            "--disable-rule", [&](const std::string& name) { disabled_rule = schedules.at(name).rule; },
@@ -47,6 +49,7 @@ int main(int argument_count, char** arguments) {
         ->check(CLI::IsMember(schedules));
 #endif
     CLI11_PARSE(app, argument_count, arguments);
+    if (is_wide) options = add_wide_segments(options);
     options.log_level = spdlog::level::from_str(log_level);
     if (!count->empty()) return run_campaign(campaign, options) ? EXIT_SUCCESS : EXIT_FAILURE;
 

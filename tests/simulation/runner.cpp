@@ -27,6 +27,14 @@ private:
 
 }  // namespace
 
+RunOptions add_wide_segments(RunOptions options) {
+    options.edit_tunables = [edit_tunables = options.edit_tunables](Tunables& tunables) {
+        if (edit_tunables) edit_tunables(tunables);
+        use_wide_segments(tunables);
+    };
+    return options;
+}
+
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
     RunContext context(seed, options.edit_tunables);
     context.inapplicable_checks = options.inapplicable_checks;

@@ -23,6 +23,9 @@ struct RunResult {
     Duration simulated_time{};
 };
 
+// Applies use_wide_segments() after `options.edit_tunables`.
+RunOptions add_wide_segments(RunOptions options);
+
 // Starts a Scenario, runs the schedule on it, and checks every history.
 RunResult run_seed(uint64_t seed, const RunOptions& options = {});
 

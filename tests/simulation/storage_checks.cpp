@@ -22,7 +22,7 @@ SegmentSummaries summarize_segments(Scenario& scenario) {
         if (!key || key->array_id != scenario.array_id) continue;
         SegmentSummary& segment = segments[{key->shard, key->segment}];
         ++segment.strip_count;
-        segment.data_size = (data.size() - kStripTrailerSize) * kNarrowDataStripCount;
+        segment.data_size = (data.size() - kStripTrailerSize) * key->segment.get_data_strip_count();
     }
     return segments;
 }
@@ -36,7 +36,7 @@ std::string describe_unflushed_or_orphaned_data(Scenario& scenario) {
     std::vector<uint64_t> bucket_sizes(status->shards.size());
     for (const auto& [id, segment] : summarize_segments(scenario)) {
         bucket_sizes.at(id.first) += segment.data_size;
-        if (segment.strip_count == kDriveGroupSize) continue;
+        if (segment.strip_count == id.second.get_width()) continue;
         return fmt::format("segment {}-{} of shard {} has {} strips", id.second.epoch.get_counter(), id.second.number,
                            id.first, segment.strip_count);
     }

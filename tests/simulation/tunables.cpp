@@ -60,6 +60,7 @@ Config make_base_config(size_t drive_group_count) {
     config.log.device_size = 8 * kMiB;
     config.drive.scrub_interval = 10s;
     config.store.strip_size = 128 * kKiB;
+    config.store.segment_width = kNarrowSegmentWidth;
     return config;
 }
 
@@ -99,6 +100,14 @@ Tunables generate_tunables(SimulationRandom& random) {
 void add_bucket_outages(Tunables& tunables) {
     tunables.has_bucket_outages = true;
     tunables.config.controller.write_buffer_size = 128 * kKiB;
+}
+
+void use_wide_segments(Tunables& tunables) {
+    Config& config = tunables.config;
+    config.store.segment_width = kWideSegmentWidth;
+    tunables.has_mixed_segment_widths = config.controller.worker_count == 1;
+    if (config.get_drive_group_count() > 1) return;
+    config.drives = make_base_config(config.controller.background_thread_count == 1U ? 2 : 3).drives;
 }
 
 std::string describe_tunables(const Tunables& tunables) {

@@ -38,8 +38,9 @@ struct Tunables {
     bool has_bucket_outages = false;
     bool has_volume_churn = false;
     FaultScope fault_scope = FaultScope::kWithinBudget;
-    size_t added_drive_group_count = 0;    // The last ones of `config`, which join only by an expansion.
-    bool is_created_in_plaintext = false;  // Controller 1 then starts without a key.
+    size_t added_drive_group_count = 0;     // The last ones of `config`, which join only by an expansion.
+    bool is_created_in_plaintext = false;   // Controller 1 then starts without a key.
+    bool has_mixed_segment_widths = false;  // Controller 1 then writes narrow segments.
 };
 
 // Two controllers with one worker each, and sizes that are small but cause no backpressure.
@@ -47,6 +48,8 @@ Config make_base_config(size_t drive_group_count);
 Tunables generate_tunables(SimulationRandom& random);
 // Makes each round of random faults start during a bucket outage that has overflowed the write buffers.
 void add_bucket_outages(Tunables& tunables);
+// Gives an array of one drive group 2 or 3 of them. A quarter of the seeds have mixed widths.
+void use_wide_segments(Tunables& tunables);
 std::string describe_tunables(const Tunables& tunables);
 
 }  // namespace vdarray

@@ -28,14 +28,14 @@ Task<> FakeSegmentStorage::wait_for_object_store() {
 }
 
 Task<> FakeSegmentStorage::write_segment(ShardAddress /*shard*/, SegmentId segment, SegmentData data) {
-    const uint64_t size = kNarrowDataStripCount * std::ranges::max(data.get_sizes());
+    const uint64_t size = segment.get_data_strip_count() * std::ranges::max(data.get_sizes());
     local_disk_bytes_ += size;
     ASSERT_INVARIANT(local_sizes_.emplace(segment, size).second, "segment number={} was written twice", segment.number);
     if (are_new_writes_held) held_writes.insert(segment);
     while (held_writes.contains(segment)) co_await sleep_for(10ms);
     co_await wait_for_object_store();
-    for (size_t index = 0; index < kNarrowDataStripCount; ++index) {
-        Bytes& strip = segments[segment][index];
+    for (size_t index = 0; index < segment.get_data_strip_count(); ++index) {
+        Bytes& strip = segments[segment].emplace_back();
         strip.assign(data.get_strip(index).begin(), data.get_strip(index).end());
         strip.resize(std::ranges::max(data.get_sizes()));
     }
@@ -76,7 +76,7 @@ Task<std::vector<SegmentId>> FakeSegmentStorage::delete_segments(ShardAddress /*
 }
 
 Task<Result<std::vector<ListedSegment>>> FakeSegmentStorage::list_segments(ShardAddress /*shard*/,
-                                                                           size_t /*min_strip_count*/) {
+                                                                           bool /*needs_all_strips*/) {
     co_await wait_for_object_store();
     if (is_listing_failing) co_return make_error(StatusCode::kUnavailable, "injected listing failure");
     std::vector<ListedSegment> ids;
@@ -88,7 +88,7 @@ Task<Result<std::vector<ListedSegment>>> FakeSegmentStorage::list_segments(Shard
 
 uint64_t FakeSegmentStorage::get_stored_bytes() const {
     uint64_t size = 0;
-    for (const auto& [id, strips] : segments) size += kNarrowDataStripCount * strips.front().size();
+    for (const auto& [id, strips] : segments) size += strips.size() * strips.front().size();
     return size;
 }
 
@@ -261,7 +261,7 @@ Task<> StoreHarness::report_pool_space() {
         for (const Owner& owner : owners_) {
             owner.store->set_pool_space(pool_space.value_or(
                 PoolSpace::make(drive_groups.empty() ? std::vector{DriveGroupCapacity{pool_capacity}} : drive_groups,
-                                owner.store->get_status().usage)));
+                                owner.store->get_status().usage, segment_width)));
         }
     }
 }

@@ -22,7 +22,7 @@ public:
     Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> ids,
                                                  int max_attempt_count) override;
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
-    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override;
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, bool needs_all_strips) override;
 
     uint64_t get_stored_bytes() const;
     // A drive stores a strip before it uploads it, and removes it before it deletes the object.
@@ -30,7 +30,7 @@ public:
     // Flips a bit in every copy of `pattern`, and returns their number.
     size_t corrupt_bytes(ByteSpan pattern);
 
-    std::map<SegmentId, std::array<Bytes, kNarrowDataStripCount>> segments;
+    std::map<SegmentId, std::vector<Bytes>> segments;
     LatencyModel object_latency{10ms, 100ms, 0.02, 1s};
     LatencyModel read_latency{50us, 500us, 0.01, 500ms};
     bool is_object_store_paused = false;  // Holds writes, deletions and listings.
@@ -148,6 +148,7 @@ public:
     std::optional<PoolSpace> pool_space;
     std::vector<DriveGroupCapacity> drive_groups;
     uint64_t pool_capacity = 1024 * kGiB;
+    size_t segment_width = kNarrowSegmentWidth;
 
 private:
     struct Owner {

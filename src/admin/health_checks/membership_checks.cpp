@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "admin/health_checks/assessment.h"
+#include "controller/pool_status.h"
 
 namespace vdarray {
 namespace {
@@ -76,19 +77,14 @@ bool can_read_every_strip(const ArrayStatus& status, size_t index) {
            (reaches_array_bucket(drive) && drive.report.local_disk.absent_object_count == 0);
 }
 
-std::span<const DriveStatus> get_group_drives(const HealthAssessment& assessment, size_t index) {
-    return std::span(assessment.status.drives).subspan(index / kDriveGroupSize * kDriveGroupSize, kDriveGroupSize);
-}
-
-// Whether the drives of the drive group that satisfy `predicate`, other than `index`, suffice to decode a segment.
-bool has_enough_other_drives(const HealthAssessment& assessment, size_t index,
+// Whether those of `drives` that satisfy `predicate`, other than `index`, suffice to decode a segment.
+bool has_enough_other_drives(const ArrayStatus& status, const SegmentDrives& drives, size_t index,
                              bool (*predicate)(const ArrayStatus&, size_t)) {
     size_t count = 0;
-    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        const size_t other_index = index / kDriveGroupSize * kDriveGroupSize + slot;
-        count += other_index != index && predicate(assessment.status, other_index);
+    for (size_t other_index = drives.first_drive; other_index < drives.first_drive + drives.count; ++other_index) {
+        count += other_index != index && predicate(status, other_index);
     }
-    return count >= kNarrowDataStripCount;
+    return count >= drives.count - kParityStripCount;
 }
 
 std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index, bool has_spare_member) {
@@ -98,41 +94,42 @@ std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index,
         return fmt::format("without {}, drive group {} would exceed the failure budget of 2 drives, or is not serving",
                            name, drive_group);
     }
+    const SegmentDrives drives = get_segment_drives(assessment.config, assessment.status, index);
     if (!assessment.status.drives[index].is_responding ||
-        has_enough_other_drives(assessment, index, can_read_every_strip))
+        has_enough_other_drives(assessment.status, drives, index, can_read_every_strip))
         return "";
-    return fmt::format("without {}, fewer than {} drives of drive group {} could read all their strips", name,
-                       kNarrowDataStripCount, drive_group);
+    return fmt::format("without {}, fewer than {} drives of {} could read all their strips", name,
+                       drives.count - kParityStripCount, drives.describe_drive_groups());
 }
 
 std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
-    const size_t drive_group = index / kDriveGroupSize;
+    const SegmentDrives drives = get_segment_drives(assessment.config, assessment.status, index);
     const std::string& name = assessment.config.drives[index].name;
     // Replacing a failed drive restores redundancy, so it does not wait for drives that have only just started.
     const auto is_verified = [](const DriveStatus& drive) {
         return drive.is_responding && drive.report.local_disk.bucket_identity == BucketIdentity::kVerified;
     };
     const bool needs_every_drive = assessment.status.drives[index].is_responding ||
-                                   std::ranges::none_of(get_group_drives(assessment, index), is_verified);
-    for (const DriveStatus& drive : get_group_drives(assessment, index)) {
+                                   std::ranges::none_of(drives.get_statuses(assessment.status), is_verified);
+    for (const DriveStatus& drive : drives.get_statuses(assessment.status)) {
         if (!drive.is_responding) continue;
         if (drive.report.local_disk.absent_object_count > 0)
-            return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies",
-                               drive_group, name);
+            return fmt::format("the bucket lacks strips of {}, so {} may hold their last copies",
+                               drives.describe_drive_groups(), name);
         if (drive.report.local_disk.bucket_identity == BucketIdentity::kMismatched ||
             (needs_every_drive && !reaches_array_bucket(drive))) {
             return fmt::format(
-                "not every drive of drive group {} reaches the array's bucket, so {} may hold the last copies of "
+                "not every drive of {} reaches the array's bucket, so {} may hold the last copies of "
                 "strips",
-                drive_group, name);
+                drives.describe_drive_groups(), name);
         }
     }
     // An absent object can go unnoticed for a long time, so the other local disks must suffice by themselves.
     if (!assessment.status.drives[index].is_responding ||
-        has_enough_other_drives(assessment, index, has_every_local_strip))
+        has_enough_other_drives(assessment.status, drives, index, has_every_local_strip))
         return "";
-    return fmt::format("without {}, fewer than {} local disks of drive group {} would be known to be complete", name,
-                       kNarrowDataStripCount, drive_group);
+    return fmt::format("without {}, fewer than {} local disks of {} would be known to be complete", name,
+                       drives.count - kParityStripCount, drives.describe_drive_groups());
 }
 
 void check_members(HealthAssessment& assessment, size_t drive_group) {
@@ -168,12 +165,25 @@ void check_members(HealthAssessment& assessment, size_t drive_group) {
     }
 }
 
+void check_wide_segment_parity(HealthAssessment& assessment, size_t first_drive) {
+    const SegmentDrives drives = get_segment_drives(assessment.config, assessment.status, first_drive);
+    const size_t down_count =
+        drives.count - std::ranges::count_if(drives.get_statuses(assessment.status), &DriveStatus::is_responding);
+    if (drives.count != kWideSegmentWidth || down_count <= kParityStripCount) return;
+    assessment.add_problem(Health::kDegraded,
+                           fmt::format("{} drives of {} are down, so reads of their strips need the bucket", down_count,
+                                       drives.describe_drive_groups()),
+                           "Start or replace them.");
+}
+
 }  // namespace
 
 void check_membership(HealthAssessment& assessment) {
     assessment.report.tolerable_drive_failures = kDriveGroupSize - kFenceQuorum;
     for (size_t drive_group = 0; drive_group < assessment.config.get_drive_group_count(); ++drive_group)
         check_members(assessment, drive_group);
+    for (size_t drive = 0; drive < assessment.config.drives.size(); drive += kWideSegmentWidth)
+        check_wide_segment_parity(assessment, drive);
 }
 
 }  // namespace vdarray

@@ -358,7 +358,7 @@ Task<Result<bool>> ShardHolds::has_lost_sectors(Bytes manifest_state) const {
 Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {
     co_return co_await run_task_on(*background_thread_.tasks,
                                    [storage = background_thread_.storage, address = address_] {
-                                       return storage->list_segments(address, /*min_strip_count=*/kDriveGroupSize);
+                                       return storage->list_segments(address, /*needs_all_strips=*/true);
                                    });
 }
 

@@ -13,7 +13,7 @@ Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader read
     CO_RETURN_IF_ERROR(runs.status());
     std::vector<ListedSegment> segments;
     for (const RunMerger merger(reader, *runs); const SegmentUsage& segment : merger.get_segments()) {
-        segments.push_back({segment.id, segment.stored_bytes / kNarrowDataStripCount + kStripTrailerSize});
+        segments.push_back({segment.id, segment.get_strip_payload_size() + kStripTrailerSize});
     }
     std::ranges::sort(segments, {}, &ListedSegment::id);
     co_return segments;

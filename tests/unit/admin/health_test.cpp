@@ -15,6 +15,7 @@ using testing::HasSubstr;
 class HealthTest : public testing::Test {
 protected:
     HealthTest() {
+        config.store.segment_width = kNarrowSegmentWidth;
         for (ControllerStatus& controller : status.controllers) controller.state = ControllerState::kUp;
         DriveStatus drive{.is_responding = true};
         drive.report.local_disk.is_reconciled = true;
@@ -45,7 +46,7 @@ protected:
         return describe_status(config, 0, status, {})["object_store"]["seconds_until_stall"];
     }
 
-    const Config config = make_local_config(*find_profile("dev"));
+    Config config = make_local_config(*find_profile("dev"));
     ArrayStatus status;
 };
 
@@ -148,6 +149,18 @@ TEST_F(HealthTest, ReplacementNeedsTheArraysBucketAndFiveOtherCompleteDisks) {
         EXPECT_THAT(get_report().drives[3].replacement_obstacle, HasSubstr("reaches the array's bucket"));
         EXPECT_EQ(get_report().drives[7].replacement_obstacle, "");
     }
+}
+
+TEST_F(HealthTest, WideSegmentsLimitMaintenanceToTwoDrivesOfAPair) {
+    for (const size_t index : {0, 7}) fail_drive(index);
+    EXPECT_TRUE(get_report().drives[1].can_stop);
+    status.shards[0].usage.drive_group_bytes = {{6, 6}, {6, 6}};
+    EXPECT_FALSE(get_report().drives[1].can_stop);
+    EXPECT_THAT(get_report().drives[8].replacement_obstacle, HasSubstr("12 drives of drive groups 0 and 1"));
+    fail_drive(8);
+    EXPECT_TRUE(get_report().drives[8].can_stop);
+    EXPECT_THAT(get_report().problems,
+                testing::Contains(testing::Field(&Problem::description, HasSubstr("need the bucket"))));
 }
 
 TEST_F(HealthTest, NodeAtAnotherBucketNeedsARestart) {

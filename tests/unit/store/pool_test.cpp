@@ -28,10 +28,10 @@ protected:
     PoolSpace measure_pool() const {
         SpaceUsage usage;
         for (const auto& [id, strips] : storage.segments) {
-            usage.drive_group_bytes.add_bytes(get_segment_drive_group(0, id, 1),
-                                              kNarrowDataStripCount * strips[0].size());
+            usage.drive_group_bytes.add_segment_bytes(ShardAddress().get_drive_groups(id),
+                                                      strips.size() * strips[0].size());
         }
-        return PoolSpace::make(harness->drive_groups, usage);
+        return PoolSpace::make(harness->drive_groups, usage, harness->segment_width);
     }
     VolumeUsage get_volume_usage(VolumeId volume) {
         return find_volume_usage(get_store().get_status().volumes, volume);
@@ -71,8 +71,8 @@ TEST_F(Pool, DoesNotOvercorrectWhileTheReportedFillsAreStale) {
 TEST(SegmentAllocatorTest, UnequalShardsMostlyUseTheDriveGroupsOfTheirLogsAndFillThemEvenly) {
     constexpr size_t kSegmentCount = 10000;
     const std::vector<DriveGroupCapacity> drive_groups{{kSegmentCount * kMiB}, {kSegmentCount * kMiB}};
-    std::array<SegmentAllocator, 2> allocators{SegmentAllocator(Epoch{1}, 0, kMiB),
-                                               SegmentAllocator(Epoch{1}, 1, kMiB)};
+    std::array<SegmentAllocator, 2> allocators{SegmentAllocator(Epoch{1}, 0, kMiB / kNarrowDataStripCount),
+                                               SegmentAllocator(Epoch{1}, 1, kMiB / kNarrowDataStripCount)};
     SpaceUsage usage;
     size_t local_count = 0;
     for (size_t index = 0; index < kSegmentCount; ++index) {
@@ -89,7 +89,7 @@ TEST(SegmentAllocatorTest, UnequalShardsMostlyUseTheDriveGroupsOfTheirLogsAndFil
 
 TEST(SegmentAllocatorTest, BurstBetweenTwoReportsFillsTheDriveGroupsEvenly) {
     const std::vector<DriveGroupCapacity> drive_groups{{kGiB}, {kGiB}};
-    SegmentAllocator allocator(Epoch{1}, 0, kMiB);
+    SegmentAllocator allocator(Epoch{1}, 0, kMiB / kNarrowDataStripCount);
     SpaceUsage usage;
     allocator.set_pool_space(PoolSpace::make(drive_groups, usage));
     for (size_t index = 0; index < 500; ++index) {
@@ -239,6 +239,75 @@ TEST_F(Pool, CountsTheBlocksOfEachVolumeBetweenPasses) {
     EXPECT_EQ(harness->get_counter("store_collection_passes_total"), pass_count);
     harness->apply_record(Operation::kDropVolume, kSmallVolume, 0, 0);
     expect_small_block_count(0);
+}
+
+TEST(WideCapacityTest, FollowsTheDriveGroupsAndTheStoredWidths) {
+    const auto get_capacity = [](std::vector<DriveGroupCapacity> drive_groups, DriveGroupBytes stored = {},
+                                 size_t width = kWideSegmentWidth) {
+        return PoolSpace::make(std::move(drive_groups), {.drive_group_bytes = std::move(stored)}, width).capacity_bytes;
+    };
+    EXPECT_EQ(get_capacity({{500}}), 500U);
+    EXPECT_EQ(get_capacity({{500}, {0}}), 500U);
+    EXPECT_EQ(get_capacity({{500}, {500}}), 1200U);
+    EXPECT_EQ(get_capacity({{500}, {500}, {500}}), 1700U);
+    EXPECT_EQ(get_capacity({{500}, {500}, {500}, {500}}), 2400U);
+    EXPECT_EQ(get_capacity({{500}, {1000}}), 1700U);
+    EXPECT_EQ(get_capacity({{500}, {500}}, {{400, 400}}), 1040U);
+    EXPECT_EQ(get_capacity({{500}, {500}}, {{400, 0}}), 1040U);
+    EXPECT_EQ(get_capacity({{500}, {500}}, {{400, 400}, {300, 300}}), 1160U);
+    EXPECT_EQ(get_capacity({{500}, {500}}, {{400, 400}, {300, 300}}, kNarrowSegmentWidth), 1100U);
+}
+
+TEST_F(Pool, FullPoolGainsTheWideCapacityWithoutWritesAndThenStops) {
+    start_pool({{kDataSize * 4 / 7}, {kDataSize * 4 / 7}});
+    fill_blocks(0, kBlockCount);
+    ASSERT_TRUE(simulation.run_until([this] { return get_store().is_full(); }, 1min));
+    harness->segment_width = kWideSegmentWidth;
+    simulation.run_for(2min);
+    EXPECT_FALSE(get_store().is_full());
+    EXPECT_GT(measure_pool().capacity_bytes, 1.19 * kDataSize * 8 / 7);
+    const double relocated_bytes = get_relocated_bytes();
+    EXPECT_LT(relocated_bytes, 1.2 * kDataSize);
+    simulation.run_for(10min);
+    EXPECT_EQ(get_relocated_bytes(), relocated_bytes);
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Pool, WideSegmentsFillUnequalAndUnpairedDriveGroupsToTheLimit) {
+    constexpr uint64_t kDriveCapacity = kDataSize / 18;
+    start_pool({{5 * kDriveCapacity}, {10 * kDriveCapacity}, {5 * kDriveCapacity}});
+    harness->segment_width = kWideSegmentWidth;
+    fill_blocks(0, kBlockCount);
+    simulation.run_for(2min);
+    EXPECT_FALSE(get_store().is_full());
+    EXPECT_NEAR(measure_pool().capacity_bytes, 22 * kDriveCapacity, 0.1 * kDriveCapacity);
+    EXPECT_LT(get_fill_spread(measure_pool()), 0.03);
+    EXPECT_LT(get_relocated_bytes(), 0.1 * kDataSize);
+    fill_blocks(kBlockCount, 1.05 * kBlockCount);
+    EXPECT_TRUE(simulation.run_until(
+        [this] { return is_pool_nearly_full(PoolSpace::make(harness->drive_groups, get_usage(), kWideSegmentWidth)); },
+        1min));
+    fill_blocks(1.05 * kBlockCount, 1.12 * kBlockCount);
+    EXPECT_TRUE(simulation.run_until([this] { return get_store().is_full(); }, 1min));
+}
+
+TEST_F(Pool, WritesNarrowSegmentsWhileThePairedDriveGroupIsUnavailable) {
+    start_pool({{.capacity_bytes = kDataSize, .is_available = false}, {kDataSize}});
+    harness->segment_width = kWideSegmentWidth;
+    fill_blocks(0, kBlockCount / 4);
+    EXPECT_EQ(get_stored_fraction(measure_pool(), 0), 0);
+}
+
+TEST_F(Pool, ReturnToNarrowSegmentsStopsBeforeTheDisksOverflow) {
+    start_pool({{kDataSize * 51 / 100}, {kDataSize * 51 / 100}});
+    harness->segment_width = kWideSegmentWidth;
+    fill_blocks(0, kBlockCount);
+    harness->segment_width = kNarrowSegmentWidth;
+    overwrite_blocks(kBlockCount, kBlockCount / 2);
+    harness->flush_records();
+    simulation.run_for(2min);
+    EXPECT_LT(get_usage().live_bytes, 0.87 * measure_pool().capacity_bytes);
+    expect_blocks(0, kBlockCount);
 }
 
 TEST(SegmentPlacement, ANewDriveGroupDoesNotReceiveAllWrites) {

@@ -69,7 +69,7 @@ TEST(OverflowStripsTest, ExpectedFailureDriveKeepsAnExcessOfOver512MiB) {
     const Buffer strip = Buffer::allocate_zeroed(8 * kMiB);
     LocalStrips strips(runtime.executor, *disk, index, metrics, /*capacity=*/strip.size());
     const auto try_to_keep_strip = [&](uint64_t number) {
-        const StripKey key{.segment = StripCluster::get_segment_id(number)};
+        const StripKey key{.segment = {Epoch{7}, number}};
         const Status status = simulation.run_task(runtime.executor, strips.write_strip(key, strip));
         return status.ok() || strips.get_overflow().find_strip(key).has_value();
     };

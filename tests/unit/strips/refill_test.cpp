@@ -354,7 +354,7 @@ TEST_F(Refill, RestartUploadsEveryStripToAnEmptyBucket) {
 
 TEST_F(Refill, UnreadableObjectStopsNeitherRefillNorScrub) {
     write_segments(0, 50);
-    const auto get_key = [](uint64_t number) {
+    const auto get_key = [this](uint64_t number) {
         return StripKey{kShard.array_id, 0, kShard.shard, get_segment_id(number)};
     };
     bucket.faults.unreadable_key = format_object_key(get_key(0));
@@ -410,7 +410,7 @@ TEST_F(Refill, ScrubReturnsToOldStripsWhileNewOnesArriveFaster) {
 TEST_F(Refill, ScrubRepairsDamageThatNobodyReads) {
     write_segments(0, 21);
     const std::map<std::string, Buffer> original_objects = bucket.objects;
-    const auto get_key = [](uint64_t number) {
+    const auto get_key = [this](uint64_t number) {
         return get_keys(number)[get_strip_index({0, 0, kShard.shard, get_segment_id(number)})];
     };
     flip_bit(get_file(get_key(1)));

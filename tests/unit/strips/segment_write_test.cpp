@@ -12,7 +12,7 @@ public:
         return simulation.get_elapsed_time() - start_time;
     }
     Result<std::vector<ListedSegment>> list_segments() {
-        return simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*min_strip_count=*/1));
+        return simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*needs_all_strips=*/false));
     }
 };
 
@@ -24,7 +24,7 @@ TEST_F(SegmentWrite, DrivesStoreAndUploadTheirOwnStrips) {
 }
 
 TEST_F(SegmentWrite, SmallSegmentMakesSmallStripsWithValidParity) {
-    SegmentData data(kMiB);
+    SegmentData data(kNarrowSegmentWidth, kMiB);
     data.append_bytes(0, get_payload(0, 0).get_slice(0, 100));
     data.append_bytes(1, get_payload(0, 1).get_slice(0, 7));
     simulation.run_task(get_executor(), bulk_storage->write_segment(kShard, get_segment_id(0), std::move(data)));
@@ -97,7 +97,7 @@ TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
 
 TEST_F(SegmentWrite, HungDriveDoesNotDoubleThePauseOfTheObjectStore) {
     const PeakLatencies peaks(get_executor(), kDriveGroupSize);
-    DriveGroupDeadline deadline(get_executor(), peaks, 0);
+    DriveGroupDeadline deadline(get_executor(), peaks, 0, kNarrowSegmentWidth);
     const Promise<bool> hung_request;
     const Future<bool> outcome = hung_request.get_future();
     deadline.add_outcome(hung_request);

@@ -41,19 +41,20 @@ double TestDrive::get_counter(const std::string& name, const Metrics::Labels& la
     return read_counter(process_.get_metrics(), name, labels);
 }
 
-StripCluster::StripCluster(uint64_t seed) : simulation(seed) {
+StripCluster::StripCluster(uint64_t seed, size_t segment_width)
+    : simulation(seed), directories(segment_width), drives(segment_width) {
     spdlog::set_level(spdlog::level::off);
     config.array.secret = "a secret for tests";
-    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
+    for (size_t drive = 0; drive < drives.size(); ++drive) {
         DriveNodeConfig& node = config.drives.emplace_back();
         node.name = node.host = fmt::format("drive-{:02}", drive);
         directories[drive] = &simulation.add_directory();
     }
-    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) start_drive(drive);
+    for (size_t drive = 0; drive < drives.size(); ++drive) start_drive(drive);
     restart_controller();
 }
 
-SegmentKeys StripCluster::get_keys(uint64_t number) {
+SegmentKeys StripCluster::get_keys(uint64_t number) const {
     return get_segment_keys(kShard.array_id, 0, kShard.shard, get_segment_id(number));
 }
 
@@ -61,7 +62,7 @@ Buffer StripCluster::get_payload(uint64_t number, size_t strip_index) {
     return make_random_buffer(kPayloadSize, number * kDriveGroupSize + strip_index);
 }
 
-uint64_t StripCluster::find_segment_on(size_t drive, uint64_t first_number) {
+uint64_t StripCluster::find_segment_on(size_t drive, uint64_t first_number) const {
     while (get_keys(first_number)[0].drive != drive) ++first_number;
     return first_number;
 }
@@ -96,15 +97,16 @@ void StripCluster::restart_controller() {
 void StripCluster::commit_changes(const std::vector<LiveSetChange>& changes) {
     for (const auto& [segment, strip_size] : changes) {
         manifest_[segment] = strip_size;
-        uncommitted_numbers_.erase(segment.number);
+        uncommitted_numbers_.erase(segment.get_counter());
     }
     const uint64_t floor = uncommitted_numbers_.empty() ? next_number_ : *uncommitted_numbers_.begin();
     live_set_sender->update_set(changes, get_segment_id(floor));
 }
 
 Task<> StripCluster::start_write(uint64_t number) {
-    SegmentData data(kPayloadSize);
-    for (size_t index = 0; index < kNarrowDataStripCount; ++index) data.append_bytes(index, get_payload(number, index));
+    SegmentData data(drives.size(), kPayloadSize);
+    for (size_t index = 0; index < drives.size() - kParityStripCount; ++index)
+        data.append_bytes(index, get_payload(number, index));
     uncommitted_numbers_.insert(number);
     next_number_ = std::max(next_number_, number + 1);
     co_await bulk_storage->write_segment(kShard, get_segment_id(number), std::move(data));
@@ -126,7 +128,7 @@ void StripCluster::delete_segments(uint64_t first_number, uint64_t count) {
 
 void StripCluster::delete_orphans() {
     const std::vector<ListedSegment> listed =
-        simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*min_strip_count=*/1)).value();
+        simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*needs_all_strips=*/false)).value();
     std::vector<SegmentId> segments;
     for (const ListedSegment& segment : listed) {
         if (manifest_[segment.id] == 0) segments.push_back(segment.id);
@@ -169,7 +171,7 @@ Duration StripCluster::measure_read(uint64_t number, size_t strip_index) {
 
 void StripCluster::expect_readable(uint64_t first_number, uint64_t count) {
     for (uint64_t number = first_number; number < first_number + count; ++number) {
-        for (size_t index = 0; index < kNarrowDataStripCount; ++index) measure_read(number, index);
+        for (size_t index = 0; index < drives.size() - kParityStripCount; ++index) measure_read(number, index);
     }
 }
 
@@ -201,8 +203,8 @@ bool StripCluster::wait_until_in_sync(Duration timeout) {
     const Duration deadline = simulation.get_elapsed_time() + timeout;
     for (; simulation.get_elapsed_time() < deadline; simulation.run_for(100ms)) {
         size_t drive = 0;
-        while (drive < kDriveGroupSize && (!drives[drive] || is_in_sync(drive))) ++drive;
-        if (drive == kDriveGroupSize) return true;
+        while (drive < drives.size() && (!drives[drive] || is_in_sync(drive))) ++drive;
+        if (drive == drives.size()) return true;
     }
     return false;
 }

@@ -1,4 +1,4 @@
-// One drive group of simulated drives without logs, and a controller that writes and reads segments, and sends
+// The simulated drives of one segment without logs, and a controller that writes and reads segments, and sends
 // their live set.
 #pragma once
 
@@ -47,13 +47,16 @@ public:
     static constexpr uint32_t kStripSize = kPayloadSize + kStripTrailerSize;
     static constexpr ByteRange kBlock{kBlockSize, kBlockSize};
 
-    explicit StripCluster(uint64_t seed = 1);
+    explicit StripCluster(uint64_t seed = 1, size_t segment_width = kNarrowSegmentWidth);
 
-    static SegmentId get_segment_id(uint64_t number) { return {Epoch{7}, number}; }
-    static SegmentKeys get_keys(uint64_t number);
+    SegmentId get_segment_id(uint64_t number) const {
+        return drives.size() == kWideSegmentWidth ? SegmentId::make(Epoch{7}, number, 0, kWideSegmentWidth)
+                                                  : SegmentId{Epoch{7}, number};
+    }
+    SegmentKeys get_keys(uint64_t number) const;
     static Buffer get_payload(uint64_t number, size_t strip_index);
     // Returns the first segment at or after `first_number` whose strip 0 is on `drive`.
-    static uint64_t find_segment_on(size_t drive, uint64_t first_number = 0);
+    uint64_t find_segment_on(size_t drive, uint64_t first_number = 0) const;
 
     void start_drive(size_t drive);
     void crash_drive(size_t drive, CrashMode mode = CrashMode::kKill);
@@ -89,8 +92,8 @@ public:
     Simulation simulation;
     SimulatedBucket& bucket = simulation.get_bucket();
     Config config;
-    std::array<SimulatedDirectory*, kDriveGroupSize> directories{};
-    std::array<std::unique_ptr<TestDrive>, kDriveGroupSize> drives;
+    std::vector<SimulatedDirectory*> directories;
+    std::vector<std::unique_ptr<TestDrive>> drives;
     SimulatedProcess* controller = nullptr;
     std::unique_ptr<SegmentStorage> bulk_storage;
     std::unique_ptr<SegmentStorage> worker_storage;
