@@ -110,13 +110,16 @@ def compare_with_undisturbed(request: Request, overrides: BenchOptions, disturbe
     return compute_p99_ratios(disturbed, undisturbed)
 
 
-def measure_two_drives_down(request: Request) -> Iterator[Result]:
-    array, session = request.testbed.acquire_array()
-    yield from ensure_undisturbed_phase(request, {})
-    array.kill_nodes(DRIVE, SECOND_DRIVE)
-    array.wait_for_backlog()
-    phase = session.run_phase(request.make_options())
-    yield Result(request.name, phase, compare_with_undisturbed(request, {}, phase))
+def define_two_drives_down(description: str, overrides: BenchOptions) -> Scenario:
+    def measure_two_drives_down(request: Request) -> Iterator[Result]:
+        array, session = request.testbed.acquire_array()
+        yield from ensure_undisturbed_phase(request, overrides)
+        array.kill_nodes(DRIVE, SECOND_DRIVE)
+        array.wait_for_backlog()
+        phase = session.run_phase(request.make_options(overrides))
+        yield Result(request.name, phase, compare_with_undisturbed(request, overrides, phase))
+
+    return Scenario(description, measure_two_drives_down)
 
 
 def measure_fault(request: Request, fault: Fault, overrides: BenchOptions, setup: Setup = Setup()) -> Iterator[Result]:
@@ -165,7 +168,8 @@ PAUSES = {
     "slow-drive": ("a drive runs for 2 ms in every 20 ms", define_repeated_pauses(0.018, 0.002)),
 }
 SCENARIOS = {
-    "two-drives-down": Scenario("two drives of one drive group are dead", measure_two_drives_down),
+    "two-drives-down": define_two_drives_down("two drives of one drive group are dead", {}),
+    "two-drives-down-reads": define_two_drives_down("two-drives-down with 70% reads", READ_MIX),
     **{name: define_pause_scenario(description, fault) for name, (description, fault) in PAUSES.items()},
     **{
         f"{name}-reads": define_pause_scenario(f"{name} with 70% reads", fault, READ_MIX)
