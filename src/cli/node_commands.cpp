@@ -11,6 +11,7 @@
 #include "cli/node_process.h"
 #include "cli/spare_process.h"
 #include "common/config_file.h"
+#include "common/thread_layout.h"
 #include "common/units.h"
 #include "drive/drive_announcer.h"
 #include "drive/drive_node.h"
@@ -52,6 +53,7 @@ void check_local_disk_setup(const Status& status) {
     NodeProcess process(config, config_path, config.controllers[index], *config.preallocation.controller_memory);
     std::vector<Runtime> background_threads;
     background_threads.reserve(*config.controller.background_thread_count);
+    const ThreadLayout layout(config.controller);
     std::vector<Runtime> workers;
     workers.reserve(config.controller.worker_count);
     for (uint32_t thread_index = 0; thread_index < *config.controller.background_thread_count; ++thread_index) {
@@ -59,8 +61,17 @@ void check_local_disk_setup(const Status& status) {
     }
     for (uint32_t thread_index = 0; thread_index < config.controller.worker_count; ++thread_index) {
         const std::string name = fmt::format("worker-{}", thread_index);
-        workers.push_back(
-            process.add_foreground_thread(name, thread_index, *config.controller.network_thread_count).runtime);
+        workers.push_back(process
+                              .add_foreground_thread(name, layout.get_worker_position(thread_index),
+                                                     /*has_bulk_send_thread=*/layout.get_append_thread_count() > 0)
+                              .runtime);
+    }
+    std::vector<Runtime> append_threads;
+    append_threads.reserve(layout.get_append_thread_count());
+    for (size_t thread_index = 0; thread_index < layout.get_append_thread_count(); ++thread_index) {
+        const std::string name = fmt::format("append-{}", thread_index);
+        append_threads.push_back(
+            process.add_foreground_thread(name, layout.get_append_thread_position(thread_index)).runtime);
     }
     std::vector<Runtime> bulk_read_threads;
     while (bulk_read_threads.size() < divide_rounding_up(workers.size(), kControllerCount)) {
@@ -74,6 +85,7 @@ void check_local_disk_setup(const Status& status) {
                                             .index = index,
                                             .control = control,
                                             .workers = workers,
+                                            .append_threads = append_threads,
                                             .background_threads = background_threads,
                                             .bulk_read_threads = bulk_read_threads,
                                             .frontends = {make_nbd_frontend, make_nvme_frontend},

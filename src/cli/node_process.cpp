@@ -45,17 +45,15 @@ const NodeThread& NodeProcess::add_bulk_read_thread(size_t index) {
     return thread;
 }
 
-const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t index,
-                                                     size_t network_thread_count) {
-    const auto get_cpus = [&](size_t offset) {
-        if (node_.foreground_cpus.empty()) return std::vector<int>();
-        return std::vector{node_.foreground_cpus.at(index * (1 + network_thread_count) + offset)};
-    };
-    ReactorThreadOptions options{name, get_cpus(0), {{*config_.io.poll_duration, config_.io.yield_when_idle}}};
-    for (size_t offset = 1; offset <= network_thread_count; ++offset) {
-        options.reactor.network_thread_cpus.push_back(get_cpus(offset));
-    }
-    return add_thread(std::move(options), &threads_.at(index % background_thread_count_));
+const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t position,
+                                                     bool has_bulk_send_thread) {
+    ReactorThreadOptions options{name,
+                                 {},
+                                 {.polling = {*config_.io.poll_duration, config_.io.yield_when_idle},
+                                  .has_bulk_send_thread = has_bulk_send_thread}};
+    if (const std::vector<int>& cpus = node_.foreground_cpus; !cpus.empty())
+        options.cpus = {cpus[position % cpus.size()]};
+    return add_thread(std::move(options), &threads_.at(position % background_thread_count_));
 }
 
 const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const NodeThread* object_store_thread) {

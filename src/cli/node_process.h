@@ -36,7 +36,9 @@ public:
     // These send their S3 requests through the background threads, which must be added first.
     const NodeThread& add_control_thread();
     const NodeThread& add_bulk_read_thread(size_t index);
-    const NodeThread& add_foreground_thread(const std::string& name, size_t index, size_t network_thread_count = 0);
+    // `position` is an index into the node's foreground_cpus, which repeat if they are too few.
+    const NodeThread& add_foreground_thread(const std::string& name, size_t position,
+                                            bool has_bulk_send_thread = false);
 
     // Returns the runtime of `thread`, whose bursts of HTTPS transfers go to new threads on the other background CPUs.
     // No thread may be added afterwards.

@@ -70,9 +70,8 @@ struct Config {
     } encryption;
 
     struct Controller {
-        uint32_t worker_count = 4;
-        std::optional<uint32_t> network_thread_count;  // Per worker. See journal/network-threads.md.
-        std::optional<uint32_t> append_thread_count;   // Per set of workers. See journal/shared-log-stream.md.
+        uint32_t worker_count = 8;
+        std::optional<uint32_t> append_thread_count;  // Per set of workers. See journal/shared-log-stream.md.
         // Halves the log messages and the workers' capacity while both controllers are up, and keeps both when one
         // fails. See journal/write-path-speed.md.
         bool reserve_failover_workers = true;
@@ -81,8 +80,6 @@ struct Config {
         uint32_t nvme_queue_count = 16;
         uint64_t write_buffer_size = 2 * kGiB;  // Per controller, for its own half of the shards.
         uint64_t map_cache_size = 8 * kGiB;     // Per controller, divided among all shards.
-
-        uint32_t get_foreground_thread_count() const { return worker_count * (1 + network_thread_count.value_or(0)); }
     } controller;
 
     struct Log {

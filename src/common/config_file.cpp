@@ -26,6 +26,7 @@ Status make_unknown_key_error(const std::vector<ConfigKey>& keys, std::string_vi
 }
 
 Status set_key(const std::vector<ConfigKey>& keys, std::string_view name, std::string_view text) {
+    if (name == "controller.network_thread_count") return {};  // Files of releases up to 0.5 can have it.
     const auto key = std::ranges::find(keys, name, &ConfigKey::name);
     if (key == keys.end()) return make_unknown_key_error(keys, name);
     const Status status = key->parse_value(text);

@@ -18,10 +18,9 @@ std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<Config
         bind_text("name", node.name, "Unique name of the node."),
         bind_text("host", node.host, "Address on which the node listens and to which other nodes connect."),
         bind_port("admin_port", node.admin_port, "HTTP port for metrics and, on a controller, the admin API."),
-        bind_cpu_list(
-            "foreground_cpus", node.foreground_cpus,
-            "For each worker of a controller, its CPU and then one per network thread. For a drive, the CPU of its "
-            "log thread. Empty: automatic."),
+        bind_cpu_list("foreground_cpus", node.foreground_cpus,
+                      "For each set of a controller's workers, their CPUs and then those of its append threads; a "
+                      "shorter list repeats. For a drive, the CPU of its log thread. Empty: automatic."),
         bind_cpu_list("background_cpus", node.background_cpus, "CPUs shared by all other threads. Empty: automatic."),
     };
     keys.insert(keys.end(), role_keys.begin(), role_keys.end());
@@ -56,8 +55,10 @@ std::vector<ConfigKey> bind_keys(Config& config) {
 
         bind_number("controller.worker_count", config.controller.worker_count, 1, 64,
                     "Threads per controller that serve requests."),
-        bind_automatic(bind_number<uint32_t>, "controller.network_thread_count", config.controller.network_thread_count,
-                       0, 8, "Threads per worker that make its network system calls. 0: the worker makes them itself."),
+        bind_automatic(
+            bind_number<uint32_t>, "controller.append_thread_count", config.controller.append_thread_count, 0,
+            kDriveGroupSize,
+            "Threads per set of workers that merge and send their log appends. 0: each worker sends its own."),
         bind_automatic(bind_number<uint32_t>, "controller.background_thread_count",
                        config.controller.background_thread_count, 1, 64,
                        "Threads per controller for flush and garbage collection."),

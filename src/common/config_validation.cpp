@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/names.h"
+#include "common/thread_layout.h"
 #include "common/units.h"
 
 namespace vdarray {
@@ -27,12 +28,10 @@ Status validate_node(const Config& config, const ControllerNodeConfig& node) {
                             "{}.peer_port {} must be followed by {} more ports; lower it", node.name, node.peer_port,
                             worker_count));
     const size_t cpu_count = node.foreground_cpus.size();
-    const std::optional<uint32_t> network_count = config.controller.network_thread_count;
-    return require(cpu_count == 0 || (network_count ? cpu_count == config.controller.get_foreground_thread_count()
-                                                    : cpu_count % worker_count == 0),
-                   "{}.foreground_cpus lists {} CPUs but controller.worker_count is {} and "
-                   "controller.network_thread_count is {}; list one per worker and network thread, or none",
-                   node.name, cpu_count, worker_count, network_count ? std::to_string(*network_count) : "auto");
+    const size_t min_cpu_count = ThreadLayout(config.controller).get_workers_per_set();
+    return require(cpu_count == 0 || cpu_count >= min_cpu_count,
+                   "{}.foreground_cpus lists {} CPUs but controller.worker_count is {}; list at least {}, or none",
+                   node.name, cpu_count, worker_count, min_cpu_count);
 }
 
 Status validate_node(const Config& /*config*/, const DriveNodeConfig& node) {

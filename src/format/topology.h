@@ -8,18 +8,11 @@ namespace vdarray {
 
 constexpr size_t kCatalogDriveGroup = 0;
 
-// A controller sends a stream of batches to each drive group that has one of its logs. So from 4 drive groups on, if
-// they can be halved, each controller has its own. See journal/cpu-layout.md.
-constexpr size_t count_drive_groups_per_controller(size_t drive_group_count) {
-    const bool is_divided = drive_group_count > kControllerCount && drive_group_count % kControllerCount == 0;
-    return is_divided ? drive_group_count / kControllerCount : drive_group_count;
-}
-
-constexpr size_t choose_log_drive_group(ShardId shard, size_t drive_group_count) {
-    const size_t count = count_drive_groups_per_controller(drive_group_count);
-    if (shard == kCatalogShard) return kCatalogDriveGroup;
-    return (shard % kControllerCount * count + get_shard_drive_group(shard, count)) % drive_group_count;
-}
+// A controller sends a stream of batches to each drive group that has one of its logs. So if the drive groups can be
+// halved, each controller has its own: from 4 on, or from 2 with shared log streams. See journal/shared-log-stream.md.
+size_t count_drive_groups_per_controller(size_t drive_group_count, bool has_shared_log_streams);
+size_t choose_log_drive_group(ShardId shard, size_t drive_group_count, bool has_shared_log_streams);
+bool may_share_log_streams(const Config::Controller& settings);
 
 struct LogLocation {
     uint8_t drive_group = 0;
@@ -36,7 +29,7 @@ struct Topology {
     std::vector<LogLocation> logs;        // By shard id.
     // By drive: the last DriveHeartbeat::Reply::device_id that a leader has received. Absent entries are 0.
     std::vector<uint64_t> device_ids;
-    bool has_shared_log_streams = false;     // The leader's workers merge their batches. See log/log_stream.h.
+    bool has_shared_log_streams = false;     // may_share_log_streams, at the array's creation.
     std::vector<uint32_t> slot_generations;  // By drive. See DriveSlot. Absent entries are 0.
     std::vector<uint16_t> evicted_drives;    // Ascending. Every shard vacates their slots, for spares.
     uint64_t maintenance_end_time_ms = 0;    // Unix time until which no spare replaces a drive.
@@ -52,7 +45,8 @@ struct Topology {
     // Where the log moves after an expansion.
     size_t get_target_drive_group(ShardId shard) const {
         const bool is_expanded = get_drive_group_count() != original_drive_group_count;
-        return is_expanded ? choose_log_drive_group(shard, get_drive_group_count()) : get_log_drive_group(shard);
+        return is_expanded ? choose_log_drive_group(shard, get_drive_group_count(), has_shared_log_streams)
+                           : get_log_drive_group(shard);
     }
 
     VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs, kSinceVersion4, device_ids, slot_generations,
@@ -61,14 +55,7 @@ struct Topology {
 
 // The topology of an array that was created on the first `drive_group_count` drive groups of `config`. The logs of
 // format version 1 are at get_shard_drive_group.
-inline Topology make_initial_topology(const Config& config, size_t shard_count, size_t drive_group_count,
-                                      size_t (*get_log_drive_group)(ShardId, size_t) = choose_log_drive_group) {
-    Topology topology{static_cast<uint32_t>(drive_group_count), config.drives};
-    topology.drives.resize(drive_group_count * kDriveGroupSize);
-    for (size_t shard = 0; shard < shard_count; ++shard) {
-        topology.logs.push_back({static_cast<uint8_t>(get_log_drive_group(shard, drive_group_count))});
-    }
-    return topology;
-}
+Topology make_initial_topology(const Config& config, size_t shard_count, size_t drive_group_count,
+                               size_t (*get_log_drive_group)(ShardId, size_t) = nullptr);
 
 }  // namespace vdarray

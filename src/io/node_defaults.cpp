@@ -8,6 +8,7 @@
 #include <array>
 #include <fstream>
 
+#include "common/thread_layout.h"
 #include "io/cpu_affinity.h"
 
 namespace vdarray {
@@ -15,8 +16,7 @@ namespace {
 
 constexpr Duration kPollDuration = 1ms;
 constexpr size_t kMinBackgroundCpuCount = 2;
-constexpr int kControllerBackgroundCpuCount = 4;  // For 250,000 writes/s. Network threads get only further CPUs.
-constexpr int kMaxNetworkThreadCount = 2;
+constexpr int kControllerBackgroundCpuCount = 4;  // For 250,000 writes/s. Append threads get only further CPUs.
 constexpr int kMaxBackgroundThreadCount = 8;
 constexpr uint64_t kControllerWorkingMemory = 3 * kGiB;  // Collection, log fragments being loaded, and requests.
 constexpr uint64_t kDriveWorkingMemory = 512 * kMiB;
@@ -88,12 +88,18 @@ void apply_controller_defaults(Config& config, size_t index, const NodeResources
     const int foreground_cpu_count = node.foreground_cpus.empty()
                                          ? std::ssize(dedicated.cpus) - kControllerBackgroundCpuCount
                                          : std::ssize(node.foreground_cpus);
-    settings.network_thread_count = settings.network_thread_count.value_or(
-        std::clamp(foreground_cpu_count / static_cast<int>(settings.worker_count) - 1, 0, kMaxNetworkThreadCount));
-    const int thread_count = settings.get_foreground_thread_count();
+    const ThreadLayout layout(settings);
+    settings.append_thread_count = settings.append_thread_count.value_or(
+        std::clamp<int>(foreground_cpu_count - static_cast<int>(layout.get_workers_per_set()), 0,
+                        layout.get_preferred_append_threads_per_set()));
+    // One set of threads sleeps while both controllers are up, so on a small machine the sets share their CPUs.
+    const int cpu_count =
+        std::clamp<int>(foreground_cpu_count, layout.get_threads_per_set(), layout.get_thread_count());
     settings.background_thread_count = settings.background_thread_count.value_or(
-        std::clamp<int>(std::ssize(resources.cpus) - thread_count, kMinBackgroundCpuCount, kMaxBackgroundThreadCount));
-    choose_polling(config.io, node, dedicated.cpus, thread_count, index * thread_count);
+        std::clamp<int>(std::ssize(resources.cpus) - cpu_count, kMinBackgroundCpuCount, kMaxBackgroundThreadCount));
+    choose_polling(config.io, node, dedicated.cpus, cpu_count, index * cpu_count);
+    config.io.yield_when_idle |=
+        !node.foreground_cpus.empty() && node.foreground_cpus.size() < layout.get_thread_count();
 
     const uint64_t heap_size = kControllerCount * settings.write_buffer_size + kControllerWorkingMemory;
     std::optional<uint64_t>& memory = config.preallocation.controller_memory;

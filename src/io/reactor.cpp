@@ -1,7 +1,7 @@
 #include "io/reactor.h"
 
 #include "io/descriptor_poller.h"
-#include "io/network_thread.h"
+#include "io/send_thread.h"
 #include "io/tcp_network.h"
 #include "io/write_tracer.h"
 
@@ -16,21 +16,15 @@ Result<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& options) 
     return reactor;
 }
 
-Reactor::Reactor(const ReactorOptions& options)
-    : polling_(options.polling), balancer_(options.network_thread_cpus.size()) {}
+Reactor::Reactor(const ReactorOptions& options) : polling_(options.polling) {}
 
 Status Reactor::create_rings(const ReactorOptions& options) {
     Result<std::unique_ptr<Ring>> ring = Ring::create(wake_signal_, Ring::Submitter::kOwner);
     RETURN_IF_ERROR(ring.status());
     ring_ = *std::move(ring);
     rings_.push_back(ring_.get());
-    for (const std::vector<int>& cpus : options.network_thread_cpus) {
-        Result<std::unique_ptr<NetworkThread>> thread = NetworkThread::start(options.polling, cpus, wake_signal_);
-        RETURN_IF_ERROR(thread.status());
-        rings_.push_back(&network_threads_.emplace_back(*std::move(thread))->get_ring());
-    }
-    if (network_threads_.empty()) return {};
-    Result<std::unique_ptr<NetworkThread>> thread = NetworkThread::start({}, {}, wake_signal_);
+    if (!options.has_bulk_send_thread) return {};
+    Result<std::unique_ptr<SendThread>> thread = SendThread::start(wake_signal_);
     RETURN_IF_ERROR(thread.status());
     bulk_send_thread_ = *std::move(thread);
     rings_.push_back(&bulk_send_thread_->get_ring());
@@ -46,19 +40,6 @@ Reactor::~Reactor() {
 }
 
 Network& Reactor::get_network() { return *network_; }
-
-// The sends of a backlogged thread go to another one, at the cost of more cache misses. The reactor itself relieves a
-// single network thread; see journal/cpu-layout.md.
-Ring& Reactor::select_send_ring(Ring& home_ring) {
-    if (&home_ring == ring_.get()) return home_ring;
-    const bool has_single_thread = network_threads_.size() == 1;
-    const size_t min_difference = has_single_thread ? 3 : 4;
-    Ring& idlest_ring =
-        *std::ranges::min(std::span(rings_).first(1 + network_threads_.size()).subspan(has_single_thread ? 0 : 1), {},
-                          &Ring::get_pending_send_count);
-    const size_t difference = home_ring.get_pending_send_count() - idlest_ring.get_pending_send_count();
-    return difference >= min_difference ? idlest_ring : home_ring;
-}
 
 Ring* Reactor::find_bulk_send_ring() { return bulk_send_thread_ ? &bulk_send_thread_->get_ring() : nullptr; }
 
@@ -138,13 +119,6 @@ void Reactor::dispatch_events() {
     }
     run_deferred();
     polling_.finish_iteration(now, has_event);
-    if (balancer_.is_update_due(now) && polling_.is_polling()) update_thread_loads(now);
-}
-
-void Reactor::update_thread_loads(Instant now) {
-    std::vector<Duration> busy_times{polling_.get_busy_time()};
-    for (const std::unique_ptr<NetworkThread>& thread : network_threads_) busy_times.push_back(thread->get_busy_time());
-    balancer_.update_loads(now, busy_times);
 }
 
 void Reactor::run_deferred() {

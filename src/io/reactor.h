@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "io/async.h"
-#include "io/connection_balancer.h"
 #include "io/network.h"
 #include "io/polling_policy.h"
 #include "io/post_queue.h"
@@ -16,14 +15,13 @@
 namespace vdarray {
 
 class DescriptorPoller;
-class NetworkThread;
 class Ring;
+class SendThread;
 class TcpNetwork;
 
 struct ReactorOptions {
     PollingOptions polling;
-    // The CPUs of each thread that makes the system calls of low-latency connections. With none, the reactor does.
-    std::vector<std::vector<int>> network_thread_cpus;
+    bool has_bulk_send_thread = false;
 };
 
 // One thread may use the reactor before it runs, and another may then run it. All run calls are made by that thread.
@@ -61,13 +59,7 @@ public:
 
     Network& get_network();
     Ring& get_ring() { return *ring_; }
-    ConnectionBalancer& get_balancer() { return balancer_; }
-    Ring& get_assigned_ring(const ConnectionBalancer::Assignment& assignment) {
-        return *rings_[assignment.thread_index];
-    }
-    // Returns the ring for a send of a rarely used connection whose ring is `home_ring`.
-    Ring& select_send_ring(Ring& home_ring);
-    // Returns the ring of a thread that sleeps on the CPUs of the reactor's creator, or null without network threads.
+    // Returns the ring of a thread that sleeps on the CPUs of the reactor's creator, or null if there is none.
     Ring* find_bulk_send_ring();
     DescriptorPoller& get_poller() { return *poller_; }
 
@@ -79,7 +71,6 @@ private:
     void wait_for_events();
     void dispatch_events();
     void run_deferred();
-    void update_thread_loads(Instant now);
 
     WakeSignal wake_signal_;
     PostQueue posted_;
@@ -88,10 +79,8 @@ private:
     std::vector<Callback<>> deferred_;
     std::vector<Callback<>> running_deferred_;
     std::unique_ptr<Ring> ring_;
-    std::vector<std::unique_ptr<NetworkThread>> network_threads_;
-    std::unique_ptr<NetworkThread> bulk_send_thread_;
-    std::vector<Ring*> rings_;  // Its own, those of the network threads, and that of the bulk send thread.
-    ConnectionBalancer balancer_;
+    std::unique_ptr<SendThread> bulk_send_thread_;
+    std::vector<Ring*> rings_;  // Its own, and that of the bulk send thread.
     std::unique_ptr<DescriptorPoller> poller_;
     std::unique_ptr<TcpNetwork> network_;
     bool is_stopped_ = false;

@@ -25,11 +25,6 @@ constexpr size_t kMinCirculatingBufferCount = 4;
 constexpr size_t kBuffersAddedPerShortage = 8;
 constexpr uint64_t kReceivesPerBufferRemoval = 256;
 
-// Bytes that cross between the owner's CPU and the submitter's are prefetched, so that their cache misses overlap.
-constexpr size_t kMaxPrefetchedSendSize = 512;
-constexpr size_t kMaxPrefetchedReceiveSize = kBlockSize + 2 * kCacheLineSize;
-constexpr unsigned kMaxPrefetchedCompletionCount = 8;
-
 constexpr size_t kMaxLowPrioritySize = 32 * kKiB;  // Per dispatch_completions call.
 
 // An operation's id is the index of its callback, two flags, and above that its deadline in milliseconds, or 0.
@@ -110,9 +105,8 @@ void Ring::provide_receive_buffers() {
     }
 }
 
-// The buffers that another thread fills are never in this one's cache, so all of them circulate.
 void Ring::recycle_receive_buffer(uint16_t index) {
-    if (++recycled_buffer_count_ % kReceivesPerBufferRemoval == 0 && submitter_ == Submitter::kOwner)
+    if (++recycled_buffer_count_ % kReceivesPerBufferRemoval == 0)
         circulating_buffer_count_ = std::max(circulating_buffer_count_ - 1, kMinCirculatingBufferCount);
     spare_buffer_indexes_.push_back(index);
     provide_receive_buffers();
@@ -208,23 +202,19 @@ void Ring::enter_kernel(unsigned min_completion_count, std::optional<Duration> t
     }
     const unsigned head = *ring_.sq.khead;
     const unsigned tail = io_uring_smp_load_acquire(ring_.sq.ktail);
-    inspect_entries(head, tail);
+    disable_overdue_entries(head, tail);
     check_enter_result(io_uring_enter2(ring_.ring_fd, tail - head, min_completion_count,
                                        IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG,
                                        reinterpret_cast<sigset_t*>(&argument), sizeof(argument)));
 }
 
-// Disables the overdue ones, and prefetches the start of each send.
-void Ring::inspect_entries(unsigned head, unsigned tail) const {
+void Ring::disable_overdue_entries(unsigned head, unsigned tail) const {
     if (head == tail) return;
     const uint64_t now = get_milliseconds(std::chrono::steady_clock::now());
     for (; head != tail; ++head) {
         io_uring_sqe* entry = &ring_.sq.sqes[head % kSubmissionEntryCount];
         const uint64_t deadline = entry->user_data >> kDeadlineShift;
         if (deadline != 0 && deadline < now) io_uring_prep_nop(entry);
-        if (entry->opcode == IORING_OP_SEND)
-            prefetch_bytes(
-                {std::bit_cast<const uint8_t*>(entry->addr), std::min<size_t>(entry->len, kMaxPrefetchedSendSize)});
     }
 }
 
@@ -257,9 +247,6 @@ void Ring::dispatch_postponed_completions() {
         const CompletionEntry& entry = postponed_completions_[count];
         if ((entry.flags & IORING_CQE_F_BUFFER) == 0 || entry.result <= 0) continue;
         size += entry.result;
-        if (submitter_ == Submitter::kOwner || count >= kMaxPrefetchedCompletionCount) continue;
-        prefetch_bytes({get_receive_buffer(entry.flags >> IORING_CQE_BUFFER_SHIFT),
-                        std::min<size_t>(entry.result, kMaxPrefetchedReceiveSize)});
     }
     for (; count > 0; --count) {
         dispatch_completion(postponed_completions_.front());

@@ -75,7 +75,7 @@ private:
     void advance_operations(bool should_wait);
     void watch_wake_signal();
     void enter_kernel(unsigned min_completion_count, std::optional<Duration> timeout);
-    void inspect_entries(unsigned head, unsigned tail) const;
+    void disable_overdue_entries(unsigned head, unsigned tail) const;
     Status register_receive_buffers();
     uint8_t* get_receive_buffer(uint16_t index) const;
     void provide_receive_buffers();

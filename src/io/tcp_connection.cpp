@@ -62,10 +62,7 @@ std::unique_ptr<Connection> make_tcp_connection(TcpNetwork& network, FileDescrip
 
 TcpConnection::TcpConnection(TcpNetwork& network, TcpStream stream)
     : network_(network),
-      assignment_(stream.traffic_class == TrafficClass::kBulk
-                      ? ConnectionBalancer::Assignment()
-                      : network.get_reactor().get_balancer().assign_connection()),
-      ring_(&network.get_reactor().get_assigned_ring(assignment_)),
+      ring_(&network.get_reactor().get_ring()),
       shared_(std::make_shared<SharedState>(this, std::move(stream))),
       stream_(shared_->stream) {
     handle_new_output();
@@ -167,7 +164,7 @@ Future<std::unique_ptr<DetachedConnection>> TcpConnection::detach() {
     if (is_closed_) return make_ready_future(std::unique_ptr<DetachedConnection>());
     detachment_.emplace();
     cancel_receive();
-    if (reset_poll_id_) reset_poll_ring_->cancel(*reset_poll_id_);
+    if (reset_poll_id_) ring_->cancel(*reset_poll_id_);
     if (send_id_) send_ring_->cancel(*send_id_);
     defer_state_change();
     return detachment_->get_future();
@@ -226,17 +223,6 @@ void TcpConnection::start_reset_poll() {
     });
     io_uring_prep_poll_add(entry, stream_.socket.get(), POLLERR | POLLHUP);
     reset_poll_id_ = entry->user_data;
-    reset_poll_ring_ = ring_;
-}
-
-Ring& TcpConnection::select_send_ring() {
-    if (stream_.traffic_class == TrafficClass::kBulk) return *ring_;
-    Reactor& reactor = network_.get_reactor();
-    reactor.get_balancer().record_send(assignment_,
-                                       std::min(get_queued_bytes(), get_send_size_limit(stream_.traffic_class)));
-    if (ConnectionBalancer::is_rarely_used(assignment_)) return reactor.select_send_ring(*ring_);
-    if (reactor.get_balancer().rebalance_connection(assignment_, is_gated_)) cancel_receive();
-    return *ring_;
 }
 
 void TcpConnection::start_send(std::optional<Instant> deadline) {
@@ -251,9 +237,7 @@ void TcpConnection::start_send(std::optional<Instant> deadline) {
     auto on_complete = [shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_send(completion.result);
     };
-    send_ring_ = bulk_ring != nullptr ? bulk_ring : &select_send_ring();
-    if (bulk_ring == nullptr && send_ring_ != &reactor.get_ring())
-        shared_->staged_output = network_.get_staging_pool().stage_output(vectors);
+    send_ring_ = bulk_ring != nullptr ? bulk_ring : ring_;
     io_uring_sqe* entry = send_ring_->prepare_send(std::move(on_complete), deadline);
     if (vectors.size() == 1) {
         io_uring_prep_send(entry, stream_.socket.get(), vectors[0].iov_base, vectors[0].iov_len, flags);
@@ -285,7 +269,6 @@ void TcpConnection::start_receive() {
     const bool is_bulk = stream_.traffic_class == TrafficClass::kBulk;
     Buffer& buffer = shared_->receive_buffer;
     if (is_bulk) buffer = handler_->get_receive_buffer();
-    ring_ = &network_.get_reactor().get_assigned_ring(assignment_);
     io_uring_sqe* entry = ring_->prepare([shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_receive(completion);
     });
@@ -311,7 +294,6 @@ void TcpConnection::cancel_receive() {
 void TcpConnection::complete_send(int result) {
     send_id_.reset();
     sending_size_ = 0;
-    shared_->staged_output.reset();
     if (result >= 0) {
         stream_.output.consume(result);
         bulk_output_size_ -= std::min<size_t>(bulk_output_size_, result);
@@ -359,7 +341,6 @@ void TcpConnection::complete_receive(const Ring::Completion& completion) {
         arrival_time = unix_time ? network_.get_timestamp_converter().convert_timestamp(*unix_time)
                                  : network_.get_reactor().get_time();
     }
-    network_.get_reactor().get_balancer().record_receive(assignment_, bytes.size());
     if (is_delivering() && stream_.undelivered_input.is_empty()) return deliver_input(bytes, arrival_time);
     stream_.undelivered_input.push_chunk(bytes, arrival_time);
     if (!has_peer_closed_ && !should_read_ahead()) cancel_receive();

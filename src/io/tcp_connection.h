@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "io/connection_balancer.h"
 #include "io/file_descriptor.h"
 #include "io/input_queue.h"
 #include "io/network.h"
@@ -66,7 +65,6 @@ private:
         TcpStream stream;
         std::vector<iovec> send_vectors;
         msghdr send_header{};
-        std::shared_ptr<const Buffer> staged_output;
         Buffer receive_buffer;
     };
 
@@ -77,7 +75,6 @@ private:
 
     void schedule();
     void handle_new_output();
-    Ring& select_send_ring();
     void start_send(std::optional<Instant> deadline);
     void start_page_send();
     int send_queued_pages();
@@ -94,13 +91,11 @@ private:
     void finish_detachment();
 
     TcpNetwork& network_;
-    ConnectionBalancer::Assignment assignment_;
-    Ring* ring_;  // Follows `assignment_` when a receive starts.
+    Ring* const ring_;
     const std::shared_ptr<SharedState> shared_;
     TcpStream& stream_;
     ConnectionHandler* handler_ = nullptr;
     Ring* send_ring_ = nullptr;  // Of `send_id_`.
-    Ring* reset_poll_ring_ = nullptr;
     std::optional<uint64_t> send_id_;
     std::optional<uint64_t> receive_id_;
     std::optional<uint64_t> reset_poll_id_;

@@ -7,7 +7,6 @@
 #include "io/page_sender.h"
 #include "io/reactor.h"
 #include "io/receive_timestamps.h"
-#include "io/staging_pool.h"
 
 namespace vdarray {
 
@@ -30,7 +29,6 @@ public:
     Reactor& get_reactor() const { return reactor_; }
     PageSender& get_page_sender() { return page_sender_ ? *page_sender_ : page_sender_.emplace(); }
     TimestampConverter& get_timestamp_converter() { return timestamp_converter_; }
-    StagingPool& get_staging_pool() { return staging_pool_; }
     // Registers a connection for the next start_operations call. A connection is registered at most once.
     void schedule(TcpConnection& connection) { scheduled_.push_back(&connection); }
     void unschedule(TcpConnection& connection);
@@ -52,7 +50,6 @@ private:
     std::deque<Callback<>> queued_shutdowns_;
     std::optional<PageSender> page_sender_;
     TimestampConverter timestamp_converter_;
-    StagingPool staging_pool_;
     NameResolver& resolver_ = NameResolver::get_process_resolver();
     TaskScope attempts_;
 };

@@ -125,11 +125,11 @@ Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settin
     RETURN_IF_ERROR(apply_settings(plan.config, settings));
     const bool have_threads_changed =
         plan.config.controller.worker_count != old_settings.worker_count ||
-        plan.config.controller.network_thread_count != old_settings.network_thread_count ||
+        plan.config.controller.append_thread_count != old_settings.append_thread_count ||
         plan.config.controller.reserve_failover_workers != old_settings.reserve_failover_workers;
     if (is_running && have_threads_changed)
         return make_running_error(
-            "controller.worker_count, controller.network_thread_count or controller.reserve_failover_workers");
+            "controller.worker_count, controller.append_thread_count or controller.reserve_failover_workers");
 
     const Result<Profile> profile = find_profile(plan.cluster.profile);
     RETURN_IF_ERROR(profile.status());

@@ -4,6 +4,7 @@
 
 #include "common/assert.h"
 #include "common/config_file.h"
+#include "common/thread_layout.h"
 
 namespace vdarray {
 namespace {
@@ -96,15 +97,21 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     constexpr size_t kMaxClientCpuCount = 5;
     // For the drives' log threads, the clients and the background threads together.
     constexpr size_t kMinRemainingCpuCount = 12;
-    constexpr size_t kMinRemainingCpuCountForTwoNetworkThreads = 17;
+    constexpr size_t kPreferredRemainingCpuCount = 17;
     // Reserved workers sleep while the other controller is up, so they can have the CPUs of its busy workers.
     const bool shares_worker_cpus = config.controller.reserve_failover_workers;
-    const size_t worker_cpu_count = (shares_worker_cpus ? 1 : kControllerCount) * config.controller.worker_count;
-    const size_t threads_per_worker =
-        1 + config.controller.network_thread_count.value_or(
-                cpus.size() >= 3 * worker_cpu_count + kMinRemainingCpuCountForTwoNetworkThreads ? 2 : 1);
-    const size_t thread_count = config.controller.worker_count * threads_per_worker;
-    const bool is_pinned = cpus.size() >= worker_cpu_count * threads_per_worker + kMinRemainingCpuCount;
+    Config::Controller settings = config.controller;
+    const ThreadLayout layout(settings);
+    const auto count_controller_cpus = [&] {
+        return (shares_worker_cpus ? 1 : kControllerCount) * layout.get_thread_count();
+    };
+    if (!settings.append_thread_count) {
+        settings.append_thread_count = layout.get_preferred_append_threads_per_set();
+        if (cpus.size() < count_controller_cpus() + kPreferredRemainingCpuCount) settings.append_thread_count = 0;
+    }
+    const size_t thread_count = layout.get_thread_count();
+    const bool is_pinned = cpus.size() >= count_controller_cpus() + kMinRemainingCpuCount;
+    if (is_pinned && settings.append_thread_count == 0U) config.controller.append_thread_count = 0;
 
     // Foreground threads take the highest CPUs, as the kernel's own work tends to run on the lowest.
     std::vector<int> background_cpus = is_pinned ? cpus : std::vector<int>();

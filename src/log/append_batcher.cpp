@@ -9,9 +9,7 @@
 namespace vdarray {
 namespace {
 
-// A backlog goes out in batches of about this many bytes per drive. They stay in the CPU's cache, and the drives write
-// one while the next is encoded. See journal/overload.md.
-constexpr size_t kMaxBatchSize = 128 * kKiB;
+constexpr size_t kInitialRecordCapacity = 8;
 
 constexpr Duration kMaxBatchLateness = 70us;  // See journal/compression-before-the-log.md.
 
@@ -39,11 +37,15 @@ constexpr Duration kLatencySampleLifetime = 2s;
 
 }  // namespace
 
-AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration batch_interval)
+AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration batch_interval, LogStream* stream)
     : executor_(executor),
       drives_(drives),
       batch_interval_(batch_interval),
+      sender_(executor, drives),
+      stream_(stream),
+      stream_state_(stream == nullptr ? nullptr : &stream->connect_drives(drives.get_index())),
       batch_timer_(executor),
+      lateness_timer_(executor),
       resend_timer_(executor),
       check_timer_(executor),
       sample_timer_(executor) {
@@ -54,14 +56,21 @@ AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration ba
 AppendBatcher::~AppendBatcher() { drives_.set_observer(nullptr); }
 
 void AppendBatcher::schedule_batch() {
-    if (!batch_timer_.is_pending()) start_batch_timer(batch_time_ + batch_interval_);
+    if (batch_timer_.is_pending() || is_plan_deferred_) return;
+    if (stream_ == nullptr) return start_batch_timer(batch_time_ + batch_interval_);
+    is_plan_deferred_ = true;
+    executor_.defer([this] {
+        is_plan_deferred_ = false;
+        plan_batch();
+    });
 }
 
 void AppendBatcher::schedule_batch_at(Instant time) {
     if (!check_timer_.is_pending()) check_timer_.start(time, [this] { schedule_batch(); });
 }
 
-bool AppendBatcher::can_share_appends() const {
+bool AppendBatcher::can_share_messages() const {
+    if (stream_ != nullptr) return true;
     return std::ranges::any_of(queues_, [](const RecordQueue* queue) { return queue->get_unsent_size() > 0; }) &&
            std::ranges::all_of(ranking_ | std::views::take(kSendCount),
                                [this](size_t slot) { return targets_[slot].min_latency < kMaxSharedReplyLatency; });
@@ -71,7 +80,7 @@ void AppendBatcher::start_batch_timer(Instant earliest_time) {
     batch_deadline_ = std::max(earliest_time, executor_.get_time());
     batch_timer_.start(earliest_time, [this] {
         was_last_batch_late_ = executor_.get_time() - batch_deadline_ > kMaxBatchLateness;
-        send_batch();
+        plan_batch();
     });
 }
 
@@ -80,10 +89,15 @@ bool AppendBatcher::is_behind_schedule() const {
            (batch_timer_.is_pending() && executor_.get_time() - batch_deadline_ > kMaxBatchLateness);
 }
 
-void AppendBatcher::send_batch() {
+void AppendBatcher::plan_batch() {
     const Instant previous_batch_time = std::exchange(batch_time_, executor_.get_time());
-    ++batch_number_;
-    rank_slots();
+    const bool must_send_earlier = batch_ && send_time_ > batch_time_ + batch_interval_ &&
+                                   std::ranges::any_of(queues_, [this](const RecordQueue* queue) {
+                                       return queue->get_max_batch_delay() <= batch_interval_;
+                                   });
+    if (must_send_earlier || (batch_ && batch_->reserve_slots != full_slots_)) seal_batch();
+    const bool is_extended = batch_ && batch_->lock.try_lock();
+    if (!is_extended) start_batch();
     const std::optional<size_t> size_limit = find_size_limit();
     std::optional<Instant> oldest_send_time;
     for (RecordQueue* queue : queues_) {
@@ -91,33 +105,85 @@ void AppendBatcher::send_batch() {
             oldest_send_time = std::min(*send_time, oldest_send_time.value_or(*send_time));
         }
     }
+    if (is_extended) batch_->lock.unlock();
     if (oldest_send_time && !resend_timer_.is_pending()) {
         const Duration delay = std::max(resend_delay_, (batch_time_ - *oldest_send_time) / 4);
         resend_timer_.start(batch_time_ + std::min(delay, kMaxResendCheckInterval), [this] { schedule_batch(); });
     }
 
-    const bool is_empty = planned_records_.empty() && std::ranges::all_of(targets_, [](const Target& target) {
-                              return target.next_check.runs.empty() && target.next_probe.runs.empty();
-                          });
-    if (is_empty) {
+    if (batch_->records.empty() && batch_->checks.empty() && batch_->probes.empty()) {
+        batch_.reset();
         batch_time_ = previous_batch_time;  // An empty batch must not delay the next request.
         return;
     }
-    std::array<Buffer, kDriveGroupSize> fragments = encode_planned_records();
-    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        send_requests(slot, std::move(fragments[slot]));
-        send_probe(slot);
-    }
-    has_urgent_check_ = false;
-    rotation_ = (rotation_ + kSendCount) % kDriveGroupSize;
+    if (!is_extended) submit_batch();
+    if (batch_ && batch_->get_max_fragment_size() >= kMaxLogBatchSize) seal_batch();
     if (size_limit) start_batch_timer(executor_.get_time());
+}
+
+void AppendBatcher::start_batch() {
+    ++batch_number_;
+    send_time_ = batch_time_;
+    if (stream_ != nullptr) choose_schedule();
+    rank_slots();
+    batch_ = std::make_shared<LogBatch>(executor_, static_cast<LogBatch::Listener&>(*this));
+    batch_->reserve_slots = full_slots_;
+    for (const size_t slot : ranking_) {
+        batch_->requests[slot].member = drives_.get_report(slot).member;
+        if (targets_[slot].min_latency < kMaxSharedReplyLatency) batch_->shared_reply_slots |= get_slot_bit(slot);
+    }
+}
+
+// A batch of checks that may wait uses the slower schedule, unless other batches are sent to these drives anyway.
+void AppendBatcher::choose_schedule() {
+    Duration interval = kMaxResendCheckInterval;
+    for (const RecordQueue* queue : queues_) interval = std::min(interval, queue->get_max_batch_delay());
+    schedule_ = &stream_state_->check_schedule;
+    if (interval <= batch_interval_ ||
+        stream_state_->append_schedule.get_last_send_time() + batch_interval_ > batch_time_) {
+        interval = batch_interval_;
+        schedule_ = &stream_state_->append_schedule;
+    }
+    const BatchSchedule::Entry entry = schedule_->find_next_entry(batch_time_, interval);
+    send_time_ = entry.send_time;
+    rotation_ = entry.rotation;
+}
+
+void AppendBatcher::submit_batch() {
+    if (stream_ == nullptr) {
+        // A client's read waits for the next batch's epoch check anyway, so its strip read can share that packet.
+        // A batch skips two drives, which are in the one after it.
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+            if (Channel* channel = drives_.get_channel(slot))
+                channel->set_batch_deadline(batch_time_ + std::min(2 * batch_interval_, ReadStrip::kMaxBatchDelay));
+        }
+        rotation_ = (rotation_ + kSendCount) % kDriveGroupSize;
+        BatchSender::BatchPart part{batch_, kAllSlots};
+        seal_batch();
+        return sender_.send_parts({&part, 1});
+    }
+    schedule_->publish_entry({send_time_, rotation_});
+    const SlotMask stream_slots = stream_->get_responding_slots(drives_.get_index(), batch_time_) & ~failed_slots_;
+    for (const size_t slot : ranking_) targets_[slot].has_used_stream |= has_slot(stream_slots, slot);
+    stream_->post_part(drives_.get_index(), {batch_, stream_slots, send_time_});
+    if (const SlotMask own_slots = choose_slots(kAllSlots & ~stream_slots, kDriveGroupSize))
+        sender_.schedule_part({batch_, own_slots, send_time_});
+    posted_batches_.emplace_back(batch_number_, batch_);
+    if (lateness_timer_.is_pending()) return;
+    lateness_timer_.start(send_time_, [this, deadline = send_time_] {
+        was_last_batch_late_ = executor_.get_time() - deadline > kMaxBatchLateness;
+    });
+}
+
+void AppendBatcher::seal_batch() {
+    if (batch_) std::exchange(batch_, nullptr)->lock.seal();
 }
 
 // Returns the bytes that each queue may add to this batch, or nullopt if all their records fit.
 std::optional<size_t> AppendBatcher::find_size_limit() const {
     absl::InlinedVector<size_t, 32> sizes;
     for (const RecordQueue* queue : queues_) sizes.push_back(queue->get_unsent_size());
-    return compute_fair_share(sizes, kMaxBatchSize);
+    return compute_fair_share(sizes, kMaxLogBatchSize);
 }
 
 Duration AppendBatcher::get_silence(const Target& target) const {
@@ -198,12 +264,18 @@ bool AppendBatcher::take_resend_budget(size_t size) {
 
 void AppendBatcher::add_record(const Record& record, SlotMask slots, bool is_resend) {
     if (slots == 0) return;
-    planned_records_.push_back({&record, slots});
+    batch_->records.reserve(kInitialRecordCapacity);
+    batch_->records.push_back({record, slots});
     const RecordHeader& header = record.header;
+    const size_t size = get_fragment_size(header);
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(slots, slot)) continue;
-        Request& request = targets_[slot].next_append;
-        request.size += get_fragment_size(header);
+        Target& target = targets_[slot];
+        Request& request = get_request(slot, batch_->requests[slot].append_id);
+        if (target.unanswered_size == 0) target.append_progress_time = send_time_;
+        target.unanswered_size += size;
+        request.size += size;
+        batch_->requests[slot].fragment_size = request.size;
         request.has_new_record |= !is_resend;
         if (request.runs.empty() || request.runs.back().owner.shard != header.shard ||
             request.runs.back().first + request.runs.back().count != header.sequence) {
@@ -213,116 +285,78 @@ void AppendBatcher::add_record(const Record& record, SlotMask slots, bool is_res
     }
 }
 
-void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent) {
-    has_urgent_check_ |= is_urgent;
+uint64_t AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent) {
+    if (is_urgent) batch_->shared_reply_slots = 0;
+    if (slots != 0) batch_->checks.push_back({owner, slots});
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        if (has_slot(slots, slot)) targets_[slot].next_check.runs.push_back({owner, round});
+        if (has_slot(slots, slot)) get_request(slot, batch_->requests[slot].check_id).runs.push_back({owner, round});
     }
+    return batch_number_;
 }
 
 void AppendBatcher::add_device_probe(ShardEpoch owner, SlotMask slots) {
+    if (slots != 0) batch_->probes.push_back({owner, slots});
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        if (has_slot(slots, slot)) targets_[slot].next_probe.runs.push_back({owner});
+        if (!has_slot(slots, slot)) continue;
+        Request& request = get_request(slot, batch_->requests[slot].probe_id);
+        request.is_probe = true;
+        request.runs.push_back({owner});
     }
 }
 
-std::array<Buffer, kDriveGroupSize> AppendBatcher::encode_planned_records() {
-    std::array<Buffer, kDriveGroupSize> buffers;
-    std::array<uint8_t*, kDriveGroupSize> cursors{};
-    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        buffers[slot] = Buffer::allocate(targets_[slot].next_append.size);
-        cursors[slot] = buffers[slot].data();
-    }
-    for (const auto& [record, slots] : planned_records_) {
-        std::array<uint8_t*, kDriveGroupSize> destinations{};
-        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-            if (!has_slot(slots, slot)) continue;
-            destinations[slot] = cursors[slot];
-            cursors[slot] += get_fragment_size(record->header);
-        }
-        encode_fragments(*record, destinations);
-    }
-    planned_records_.clear();
-    return buffers;
-}
-
-void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
-    // A client's read waits for the next batch's epoch check anyway, so its strip read can share that packet.
-    // A batch skips two drives, which are in the one after it.
-    if (Channel* channel = drives_.get_channel(slot))
-        channel->set_batch_deadline(batch_time_ + std::min(2 * batch_interval_, ReadStrip::kMaxBatchDelay));
+// Starts a request of the open batch if `request_id` is 0.
+AppendBatcher::Request& AppendBatcher::get_request(size_t slot, uint64_t& request_id) {
     Target& target = targets_[slot];
-    auto& checks = target.next_check.runs;
-    Append append{.may_use_reserve = has_slot(full_slots_, slot)};
-    for (const Run& run : checks) append.epoch_checks.push_back(run.owner);
-    if (!fragments.empty() && !has_urgent_check_ && target.min_latency < kMaxSharedReplyLatency) {
-        target.next_append.runs.insert(target.next_append.runs.end(), checks.begin(), checks.end());
-        checks.clear();
-    } else if (!checks.empty()) {
-        drives_.get_channel(slot)->send(ConfirmEpochs{std::exchange(append.epoch_checks, {})},
-                                        track_request(target, target.next_check));
-    }
-    if (fragments.empty()) return;
-    drives_.get_channel(slot)->send(append, track_request(target, target.next_append), std::move(fragments));
-}
-
-void AppendBatcher::send_probe(size_t slot) {
-    Request& request = targets_[slot].next_probe;
-    if (request.runs.empty()) return;
-    request.is_probe = true;
-    Append probe{.may_use_reserve = true};
-    for (const Run& run : request.runs) probe.epoch_checks.push_back(run.owner);
-    drives_.get_channel(slot)->send(probe, track_request(targets_[slot], request));
-}
-
-uint64_t AppendBatcher::track_request(Target& target, Request& request) {
-    request.send_time = batch_time_;
-    request.batch_number = batch_number_;
-    if (target.unanswered_count++ == 0) target.progress_time = batch_time_;
-    if (target.unanswered_size == 0 && request.size > 0) target.append_progress_time = batch_time_;
-    target.unanswered_size += request.size;
-    target.requests.push_back(std::exchange(request, {}));
-    return target.first_request_id + target.requests.size() - 1;
+    if (request_id != 0) return target.requests[request_id - target.first_request_id];
+    request_id = target.first_request_id + target.requests.size();
+    if (target.unanswered_count++ == 0) target.progress_time = send_time_;
+    return target.requests.emplace_back(Request{.send_time = send_time_, .batch_number = batch_number_});
 }
 
 void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& message) {
+    sender_.handle_reply(slot, channel, message);
+}
+
+void AppendBatcher::on_batch_result(const BatchResult& result) {
+    const size_t slot = result.slot;
     Target& target = targets_[slot];
-    const uint64_t index = message.request_id - target.first_request_id;
-    if (index >= target.requests.size() || target.requests[index].is_answered) {
-        channel.close(make_error(StatusCode::kInvalidArgument, "reply to unknown request {}", message.request_id));
-        return;
+    for (const uint64_t request_id : result.request_ids) {
+        if (request_id < target.first_request_id) continue;  // Absent, or completed by fail_requests.
+        Request& request = target.requests[request_id - target.first_request_id];
+        if (result.reply) {
+            handle_reply(slot, request, *result.reply);
+        } else {
+            failed_slots_ |= get_slot_bit(slot);
+            complete_request(slot, request, false, {});
+            schedule_batch();
+        }
+        request.is_answered = true;
+        --target.unanswered_count;
+        target.unanswered_size -= request.size;
+        while (!posted_batches_.empty() && posted_batches_.front().first <= request.batch_number) {
+            posted_batches_.pop_front();
+        }
     }
-    Request& request = target.requests[index];
+    for (; !target.requests.empty() && target.requests.front().is_answered; ++target.first_request_id) {
+        target.requests.pop_front();
+    }
+}
+
+void AppendBatcher::handle_reply(size_t slot, const Request& request, const Append::Reply& reply) {
+    Target& target = targets_[slot];
     target.progress_time = executor_.get_time();
-    if (request.is_probe) {
-        const auto reply = channel.parse_body<Append::Reply>(message);
-        if (!reply) return;
-        complete_request(slot, request, true, reply->rejections);
-        report_device_write(slot, request);
-    } else if (request.size == 0) {
-        const auto reply = channel.parse_body<ConfirmEpochs::Reply>(message);
-        if (!reply) return;
-        complete_request(slot, request, true, reply->rejections);
-    } else {
-        const auto reply = channel.parse_body<Append::Reply>(message);
-        if (!reply) return;
-        if (reply->is_log_full) full_slots_ |= get_slot_bit(slot);
+    if (request.size > 0) {
+        if (reply.is_log_full) full_slots_ |= get_slot_bit(slot);
         target.append_progress_time = target.progress_time;
         const Duration latency = target.progress_time - request.send_time;
         target.unsampled_latency = std::max(target.unsampled_latency, latency);
         target.mean_latency += (latency - target.mean_latency) / 16;
         // A refusal says nothing about the device.
-        if (!reply->is_log_full) target.min_latency = std::min(latency, target.min_latency + kMinLatencyGrowth);
-        complete_request(slot, request, !reply->is_log_full, reply->rejections);
-        if (request.has_new_record && !reply->is_log_full && reply->rejections.empty())
-            report_device_write(slot, request);
+        if (!reply.is_log_full) target.min_latency = std::min(latency, target.min_latency + kMinLatencyGrowth);
     }
-    request.is_answered = true;
-    --target.unanswered_count;
-    target.unanswered_size -= request.size;
-    for (; !target.requests.empty() && target.requests.front().is_answered; ++target.first_request_id) {
-        target.requests.pop_front();
-    }
+    complete_request(slot, request, !reply.is_log_full, reply.rejections);
+    if (request.is_probe || (request.has_new_record && !reply.is_log_full && reply.rejections.empty()))
+        report_device_write(slot, request);
 }
 
 void AppendBatcher::complete_request(size_t slot, const Request& request, bool is_successful,
@@ -331,7 +365,8 @@ void AppendBatcher::complete_request(size_t slot, const Request& request, bool i
         RecordQueue* queue = find_queue(run.owner);
         if (queue == nullptr) continue;
         const auto rejection = std::ranges::find(rejections, run.owner.shard, &ShardPromise::shard);
-        if (rejection != rejections.end()) {
+        // The message can also have carried a lower epoch of this shard, from another worker.
+        if (rejection != rejections.end() && run.owner.epoch < rejection->epoch) {
             queue->on_rejection(*rejection);
         } else if (run.count > 0) {
             queue->on_append_result(slot, run.first, run.count, is_successful);
@@ -353,10 +388,24 @@ void AppendBatcher::on_report(size_t slot) {
         targets_[slot].mean_latency -= targets_[slot].mean_latency / 4;
     }
     for (RecordQueue* queue : queues_) queue->update_voters();
+    failed_slots_ &= ~get_slot_bit(slot);
+    if (targets_[slot].has_used_stream &&
+        !has_slot(stream_->get_responding_slots(drives_.get_index(), executor_.get_time()), slot)) {
+        fail_requests(slot);
+        schedule_batch();
+    }
 }
 
 void AppendBatcher::on_disconnect(size_t slot) {
+    fail_requests(slot);
+    sender_.handle_disconnect(slot);
+}
+
+void AppendBatcher::fail_requests(size_t slot) {
+    seal_batch();
+    posted_batches_.clear();
     const Target target = std::exchange(targets_[slot], {});
+    targets_[slot].first_request_id = target.first_request_id + target.requests.size();
     for (RecordQueue* queue : queues_) queue->update_voters();
     for (const Request& request : target.requests) {
         if (!request.is_answered) complete_request(slot, request, false, {});

@@ -11,21 +11,23 @@ constexpr uint64_t kProbeRequestId = DriveLink::kFirstRequestId - 1;
 
 class DriveGroup::Link final : public ChannelHandler {
 public:
-    Link(const Runtime& runtime, DriveGroup& drive_group, size_t slot, ChannelHandler* shared_link)
+    Link(DriveGroup& drive_group, size_t slot, ChannelHandler* shared_link)
         : drive_group_(drive_group),
           slot_(slot),
           shared_link_(shared_link),
           silence_(drive_group.config_.array),
-          absence_(drive_group.config_.array, drive_group.config_.array.failure_timeout / 2) {
-        client =
-            make_channel_client(runtime,
-                                make_drive_channel_options(runtime, drive_group.config_,
-                                                           drive_group.first_drive_ + slot, TrafficClass::kLowLatency),
-                                *this);
+          absence_(drive_group.config_.array, drive_group.config_.array.failure_timeout / 2) {}
+
+    void start_client(const Runtime& runtime) {
+        client = make_channel_client(
+            runtime,
+            make_drive_channel_options(runtime, drive_group_.config_, drive_group_.first_drive_ + slot_,
+                                       TrafficClass::kLowLatency),
+            *this);
     }
 
     void send_heartbeat() {
-        Channel* channel = client->get_channel();
+        Channel* channel = get_channel();
         if (channel == nullptr) return;
         heartbeat_deadlines_.push_back(get_time() + get_lateness_threshold(drive_group_.config_.array));
         channel->send(drive_group_.make_heartbeat_());
@@ -38,7 +40,7 @@ public:
     void check_silence() {
         absence_.count_interval();
         if (has_slot(drive_group_.responding_slots_, slot_)) absence_.restart();
-        Channel* channel = client->get_channel();
+        Channel* channel = get_channel();
         silence_.count_interval();
         if (channel == nullptr || !silence_.has_expired()) return;
         channel->close(make_error(StatusCode::kDeadlineExceeded, "no reply within array.failure_timeout"));
@@ -86,6 +88,7 @@ public:
     std::unique_ptr<ChannelClient> client;
 
 private:
+    Channel* get_channel() const { return client ? client->get_channel() : nullptr; }
     Instant get_time() const { return drive_group_.tasks_.get_executor().get_time(); }
     bool is_heartbeat_overdue() const {
         return !heartbeat_deadlines_.empty() && get_time() > heartbeat_deadlines_.front();
@@ -101,7 +104,8 @@ private:
 };
 
 DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t drive_group_index,
-                       std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links)
+                       std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links,
+                       SlotMask connected_slots)
     : config_(config),
       random_(runtime.random),
       first_drive_(drive_group_index * kDriveGroupSize),
@@ -109,7 +113,8 @@ DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t driv
       tasks_(runtime.executor) {
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         DriveLink* shared_link = shared_links == nullptr ? nullptr : (*shared_links)[first_drive_ + slot].get();
-        links_[slot] = std::make_unique<Link>(runtime, *this, slot, shared_link);
+        links_[slot] = std::make_unique<Link>(*this, slot, shared_link);
+        if (has_slot(connected_slots, slot)) links_[slot]->start_client(runtime);
     }
     tasks_.spawn(run_heartbeats());
 }

@@ -35,8 +35,10 @@ public:
     };
 
     // The drive group's part of `shared_links`, if given, shares the connections, and must outlive this object.
+    // Drives outside `connected_slots` never respond, and have no name or error.
     DriveGroup(const Runtime& runtime, const Config& config, size_t drive_group_index,
-               std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links = nullptr);
+               std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links = nullptr,
+               SlotMask connected_slots = kAllSlots);
     ~DriveGroup();
 
     void set_observer(Observer* observer) { observer_ = observer; }

@@ -34,7 +34,8 @@ void RecordQueue::append(Record record) {
 Future<> RecordQueue::confirm_epoch() {
     while (!epoch_waiters_.empty() && epoch_waiters_.front().promise.is_abandoned()) epoch_waiters_.pop_front();
     batcher_.schedule_batch();
-    return epoch_waiters_.emplace_back(EpochWaiter{sent_round_ + 1}).promise.get_future();
+    return epoch_waiters_.emplace_back(EpochWaiter{.round = get_next_round(), .send_time = check_time_})
+        .promise.get_future();
 }
 
 void RecordQueue::set_member(size_t slot, Member member) {
@@ -126,12 +127,12 @@ void RecordQueue::plan_epoch_check() {
     }
     const bool is_overdue = now - get_epoch_check_time() >= batcher_.get_resend_delay() + 2 * check_interval_;
     if (!has_new_waiter && !is_overdue) return;
-    if (now < check_time_ + check_interval_ && !batcher_.can_share_appends())
+    if (now < check_time_ + check_interval_ && !batcher_.can_share_messages())
         return batcher_.schedule_batch_at(check_time_ + check_interval_);
     check_time_ = now;
     if (is_overdue) repeat_time_ = now;
     const SlotMask slots = batcher_.choose_slots(voters_, is_overdue ? kDriveGroupSize : AppendBatcher::kSendCount);
-    batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);
+    round_batch_number_ = batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);
 }
 
 // A drive with a full log gets no records, so it shows with a probe that its log device works.

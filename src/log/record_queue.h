@@ -34,11 +34,14 @@ public:
     // Ready once kWriteQuorum members have confirmed the epoch in reply to a message sent after this call.
     Future<> confirm_epoch();
     // Calls of confirm_epoch() share a message while this number stays the same.
-    uint64_t get_next_round() const { return sent_round_ + 1; }
+    uint64_t get_next_round() const { return sent_round_ + (batcher_.is_batch_open(round_batch_number_) ? 0 : 1); }
     // The minimum time between epoch checks that need messages of their own.
     void set_check_interval(Duration interval) { check_interval_ = interval; }
     // Requires that nothing was ever appended. Open checks are repeated with `epoch` once they are overdue.
-    void set_epoch(Epoch epoch) { owner_.epoch = epoch; }
+    void set_epoch(Epoch epoch) {
+        owner_.epoch = epoch;
+        round_batch_number_ = 0;
+    }
 
     // Changes the member of `slot`, and forgets which uncommitted records the previous one holds.
     void set_member(size_t slot, Member member);
@@ -54,6 +57,10 @@ public:
 
     // The rest is for AppendBatcher.
     size_t get_unsent_size() const { return unsent_size_; }
+    // How far apart the batches may be for this queue's unfinished requests.
+    Duration get_max_batch_delay() const {
+        return !records_.empty() ? 0ns : epoch_waiters_.empty() ? Duration::max() : check_interval_;
+    }
     // Adds what is due to the batch, and new records until they exceed `size_limit`. Returns when the oldest unfinished
     // request was first sent.
     std::optional<Instant> plan_batch(size_t size_limit);
@@ -103,6 +110,7 @@ private:
 
     std::deque<EpochWaiter> epoch_waiters_;
     uint64_t sent_round_ = 0;
+    uint64_t round_batch_number_ = 0;  // Of the batch that carries `sent_round_`.
     Duration check_interval_{};
     Instant check_time_;   // Of the last round for the waiters.
     Instant repeat_time_;  // Of the last overdue round.

@@ -16,7 +16,7 @@ BLOCK_SIZE = 4096
 OLD_DATA = b"o" * BLOCK_SIZE
 NEW_DATA = b"n" * BLOCK_SIZE
 FREQUENT_FLUSH = {"store.flush_age": "1s"}
-NETWORK_THREADS = {"controller.network_thread_count": 2}
+APPEND_THREADS = {"controller.append_thread_count": 2}
 
 
 def wait_for_reply(handle, cookie, timeout):
@@ -41,7 +41,7 @@ def create_volume_on_drive_group(cluster):
 
 
 @pytest.mark.parametrize(
-    "protocol, size, settings", [("nbd", 4096, {}), ("nvme", 65536, {}), ("nbd", 65536, NETWORK_THREADS)]
+    "protocol, size, settings", [("nbd", 4096, {}), ("nvme", 65536, {}), ("nbd", 65536, APPEND_THREADS)]
 )
 def test_each_controller_is_killed_and_takes_its_shards_back(make_cluster, protocol, size, settings):
     cluster = make_cluster().start(FREQUENT_FLUSH | settings)
@@ -56,7 +56,7 @@ def test_each_controller_is_killed_and_takes_its_shards_back(make_cluster, proto
 
 
 @pytest.mark.parametrize(
-    "protocol, size, settings", [("nbd", 512, {}), ("nvme", 4096, {}), ("nvme", 4096, NETWORK_THREADS)]
+    "protocol, size, settings", [("nbd", 512, {}), ("nvme", 4096, {}), ("nvme", 4096, APPEND_THREADS)]
 )
 def test_each_controller_is_paused_and_rejoins(make_cluster, protocol, size, settings):
     cluster = make_cluster().start(FREQUENT_FLUSH | settings)

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "simulation/campaign.h"
+#include "simulation/log_stream_options.h"
 #include "simulation/rule_schedules.h"
 #include "simulation/setting_limits.h"
 #include "simulation/snapshot_recovery.h"
@@ -42,6 +43,10 @@ int main(int argument_count, char** arguments) {
         "--spares", [&] { options = make_random_spare_options(); }, "Add spares, and drive failures that use them");
     bool is_wide = false;
     app.add_flag("--wide", is_wide, "Write segments of 12 data and 2 parity strips");
+    uint32_t append_thread_count = 0;
+    app.add_option("--append-threads", append_thread_count,
+                   "Double the workers, and merge their batches on this many threads")
+        ->check(CLI::Range(size_t{1}, kDriveGroupSize));
 #ifdef VDARRAY_RULE_MUTATIONS
     app.add_option_function<std::string>(
            "--disable-rule", [&](const std::string& name) { disabled_rule = schedules.at(name).rule; },
@@ -50,6 +55,7 @@ int main(int argument_count, char** arguments) {
 #endif
     CLI11_PARSE(app, argument_count, arguments);
     if (is_wide) options = add_wide_segments(options);
+    if (append_thread_count > 0) options = add_append_threads(options, append_thread_count);
     options.log_level = spdlog::level::from_str(log_level);
     if (!count->empty()) return run_campaign(campaign, options) ? EXIT_SUCCESS : EXIT_FAILURE;
 

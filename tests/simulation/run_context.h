@@ -23,7 +23,8 @@ public:
     size_t get_drive_group(ShardId shard) const {
         const CatalogSnapshot catalog = get_catalog();
         if (catalog) return catalog->topology.get_log_drive_group(shard);
-        return choose_log_drive_group(shard, config.get_drive_group_count() - tunables.added_drive_group_count);
+        return choose_log_drive_group(shard, config.get_drive_group_count() - tunables.added_drive_group_count,
+                                      may_share_log_streams(config.controller));
     }
 
     // Ends the run at its next wait. `check` names the property that failed. The first violation is kept.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/thread_layout.h"
 #include "drive/log_layout.h"
 #include "format/strip.h"
 #include "frontend/nbd/nbd_frontend.h"
@@ -25,7 +26,8 @@ void SimulatedNode::crash(CrashMode mode) {
 
 SimulatedController::SimulatedController(RunContext& context, const Config& config, ControllerIndex index)
     : SimulatedNode(context, config, config.controllers[index].host,
-                    1 + config.controller.worker_count + *config.controller.background_thread_count),
+                    1 + config.controller.worker_count + *config.controller.background_thread_count +
+                        ThreadLayout(config.controller).get_append_thread_count()),
       index_(index) {}
 
 void SimulatedController::post(Callback<ControllerNode&> callback) {
@@ -44,9 +46,13 @@ void SimulatedController::create_objects() {
                               .on_fatal_error = report_error,
                               .read_key_file = [this] { return read_key_file(); }};
     if (context_.tunables.workload.uses_nvme) options.frontends.emplace_back(make_nvme_frontend);
+    const Config::Controller& settings = get_config().controller;
     for (size_t thread = 1; thread < process.get_thread_count(); ++thread) {
-        const bool is_worker = thread <= get_config().controller.worker_count;
-        (is_worker ? options.workers : options.background_threads).push_back(process.get_runtime(thread));
+        std::vector<Runtime>& runtimes = thread <= settings.worker_count ? options.workers
+                                         : thread <= settings.worker_count + *settings.background_thread_count
+                                             ? options.background_threads
+                                             : options.append_threads;
+        runtimes.push_back(process.get_runtime(thread));
     }
     options.bulk_read_threads.push_back(options.background_threads.back());
     scopes_.emplace_back(process.get_runtime(0).executor);

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "simulation/runner.h"
+#include "simulation/log_stream_options.h"
 
 namespace vdarray {
 namespace {
@@ -10,6 +10,13 @@ constexpr uint64_t kSeedCount = 150;
 TEST(SimulationTest, FixedSeedsPass) {
     for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
         EXPECT_EQ(run_seed(seed).violation, std::nullopt) << "replay: vdarray_simulator --log info --seed " << seed;
+    }
+}
+
+TEST(SimulationTest, FixedSeedsPassWithAppendThreads) {
+    for (uint64_t seed = 1; seed <= kSeedCount / 3; ++seed) {
+        EXPECT_EQ(run_seed(seed, add_append_threads({}, 2)).violation, std::nullopt)
+            << "replay: vdarray_simulator --log info --append-threads 2 --seed " << seed;
     }
 }
 

@@ -57,6 +57,7 @@ Config make_base_config(size_t drive_group_count) {
     config.encryption.keys = {EncryptionKey{1}};
     config.controller.background_thread_count = config.controller.worker_count = 1;
     config.controller.reserve_failover_workers = false;
+    config.controller.append_thread_count = 0;
     config.log.device_size = 8 * kMiB;
     config.drive.scrub_interval = 10s;
     config.store.strip_size = 128 * kKiB;

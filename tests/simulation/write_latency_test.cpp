@@ -1,4 +1,5 @@
-// One worker under its share of the reference load, with latencies in virtual time.
+// One worker, or a set of workers with append threads, under a quarter of the reference load, with latencies in virtual
+// time.
 #include <gtest/gtest.h>
 
 #include "simulation/script.h"
@@ -57,14 +58,22 @@ private:
     TaskScope tasks_;
 };
 
-void run_steps(const std::function<void(Script&)>& steps) {
+struct ThreadCounts {
+    uint32_t worker_count = 1;
+    uint32_t append_thread_count = 0;
+};
+constexpr ThreadCounts kSharedStreamThreads{.worker_count = kShardCount, .append_thread_count = 2};
+
+void run_steps(ThreadCounts threads, const std::function<void(Script&)>& steps) {
     RunOptions options = make_run_options({.shard_count = kShardCount, .drive_group_count = 2, .log_size = 256 * kMiB});
     options.schedule = [&](Scenario& scenario) {
         Script script(scenario);
         steps(script);
     };
-    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+    options.edit_tunables = [configure = options.edit_tunables, threads](Tunables& tunables) {
         configure(tunables);
+        tunables.config.controller.worker_count = threads.worker_count;
+        tunables.config.controller.append_thread_count = threads.append_thread_count;
         tunables.disk_latency = kLogLatency;
         tunables.workload.active_size = kActiveSize;
         tunables.config.controller.write_buffer_size = kGiB;
@@ -90,9 +99,11 @@ void pause_drive(Script& script, size_t drive, Duration duration) {
     script.injector.heal(pause);
 }
 
+class WriteLatencyTest : public testing::TestWithParam<ThreadCounts> {};
+
 // The short pauses are those of a busy hypervisor.
-TEST(WriteLatencyTest, PausedDriveDelaysNoWriteAfterShortPausesOfTheOthers) {
-    run_steps([](Script& script) {
+TEST_P(WriteLatencyTest, PausedDriveDelaysNoWriteAfterShortPausesOfTheOthers) {
+    run_steps(GetParam(), [](Script& script) {
         WriteLoad load(script, 0);
         for (size_t index = 0; index < 70; ++index) pause_drive(script, index % kDriveGroupSize, 2ms);
         pause_drive(script, 0, 200ms);
@@ -101,8 +112,8 @@ TEST(WriteLatencyTest, PausedDriveDelaysNoWriteAfterShortPausesOfTheOthers) {
     });
 }
 
-TEST(WriteLatencyTest, HungLogDeviceOfADriveThatAnswersEpochChecksDelaysNoWrite) {
-    run_steps([](Script& script) {
+TEST_P(WriteLatencyTest, HungLogDeviceOfADriveThatAnswersEpochChecksDelaysNoWrite) {
+    run_steps(GetParam(), [](Script& script) {
         script.set_log_latency(500us);  // Epoch checks then get replies of their own.
         WriteLoad load(script, 0);
         script.scenario.array.drives[0].device.latency = {.minimum = 200ms, .maximum = 200ms};
@@ -113,8 +124,8 @@ TEST(WriteLatencyTest, HungLogDeviceOfADriveThatAnswersEpochChecksDelaysNoWrite)
     });
 }
 
-TEST(WriteLatencyTest, SlowWriteOfOneLogDeviceDoesNotDelayItsRecords) {
-    run_steps([](Script& script) {
+TEST_P(WriteLatencyTest, SlowWriteOfOneLogDeviceDoesNotDelayItsRecords) {
+    run_steps(GetParam(), [](Script& script) {
         WriteLoad load(script, 0);
         const auto measure_p99 = [&] {
             load.take_latencies();
@@ -131,8 +142,8 @@ TEST(WriteLatencyTest, SlowWriteOfOneLogDeviceDoesNotDelayItsRecords) {
     });
 }
 
-TEST(WriteLatencyTest, ThirdHungLogDeviceStopsAllLaterWritesUnderLoad) {
-    run_steps([](Script& script) {
+TEST_P(WriteLatencyTest, ThirdHungLogDeviceStopsAllLaterWritesUnderLoad) {
+    run_steps(GetParam(), [](Script& script) {
         const WriteLoad load(script, 0);
         for (const size_t drive : {0, 1, 2}) {
             const Duration failure_time = script.context.get_time();
@@ -144,14 +155,43 @@ TEST(WriteLatencyTest, ThirdHungLogDeviceStopsAllLaterWritesUnderLoad) {
     });
 }
 
-TEST(WriteLatencyTest, ViewChecksAddFewPacketsToWritesOnAnotherDriveGroup) {
-    run_steps([](Script& script) {
+TEST_P(WriteLatencyTest, ViewChecksAddFewPacketsToWritesOnAnotherDriveGroup) {
+    run_steps(GetParam(), [](Script& script) {
         RunContext& context = script.context;
         context.network.options.latency = {.minimum = 40us, .maximum = 150us};
         const WriteLoad load(script, 1);
         const std::array initial_counts{count_packets(context, 0), count_packets(context, 1)};
         script.wait_for(100ms);
         EXPECT_LE(count_packets(context, 0) - initial_counts[0], (count_packets(context, 1) - initial_counts[1]) / 3);
+    });
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, WriteLatencyTest, testing::Values(ThreadCounts{}, kSharedStreamThreads));
+
+TEST(LogStreamTest, FourWorkersSendAboutAsManyPacketsAsOne) {
+    const auto measure_packet_count = [](ThreadCounts threads) {
+        uint64_t packet_count = 0;
+        run_steps(threads, [&](Script& script) {
+            const WriteLoad load(script, 0);
+            const uint64_t initial_count = count_packets(script.context, 0);
+            script.wait_for(50ms);
+            packet_count = count_packets(script.context, 0) - initial_count;
+        });
+        return packet_count;
+    };
+    EXPECT_LE(measure_packet_count(kSharedStreamThreads), measure_packet_count({}) * 5 / 4);
+}
+
+TEST(LogStreamTest, WorkersUseTheirOwnConnectionsWhileAnAppendThreadIsPaused) {
+    run_steps(kSharedStreamThreads, [](Script& script) {
+        const WriteLoad load(script, 0);
+        const size_t last_thread = script.scenario.array.controllers[0].get_process().get_thread_count() - 1;
+        const Script::FaultId pause = script.injector.pause_controller_thread(0, last_thread);
+        script.wait_for(600ms);
+        EXPECT_GE(load.get_last_acknowledged_start_time(), script.context.get_time() - 2ms);
+        script.injector.heal(pause);
+        script.wait_for(120ms);
+        EXPECT_GE(load.get_last_acknowledged_start_time(), script.context.get_time() - 2ms);
     });
 }
 

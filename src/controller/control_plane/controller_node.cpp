@@ -29,6 +29,12 @@ public:
                 bulk_readers_.emplace_back(wrap_runtime(runtime), options.config, keys_.get_key_ring());
             context_.bulk_read_threads.push_back({&thread.tasks, thread.storage.get(), &thread.cipher});
         }
+        const size_t threads_per_stream = options.append_threads.size() / context_.get_worker_set_count();
+        for (std::span threads = options.append_threads; !threads.empty();
+             threads = threads.subspan(threads_per_stream)) {
+            context_.log_streams.push_back(
+                &log_streams_.emplace_back(threads.first(threads_per_stream), options.config));
+        }
         FrontendOptions frontend_options{options.config, options.index};
         for (const Runtime& runtime : options.workers) {
             Worker& worker = workers_.emplace_back(wrap_runtime(runtime), context_, workers_.size());
@@ -122,6 +128,7 @@ private:
     WorkerContext context_;
     std::deque<Background> background_threads_;
     std::deque<BulkReader> bulk_readers_;
+    std::deque<LogStream> log_streams_;
     std::deque<Worker> workers_;
     std::optional<FrontendOptions> frontend_options_;
     std::vector<std::unique_ptr<Frontend>> frontends_;
@@ -135,6 +142,7 @@ std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options) 
                                                      options.control.random.generate_id(), *options.control.release);
     options.control.directory = directory.get();
     for (Runtime& runtime : options.workers) runtime.directory = directory.get();
+    for (Runtime& runtime : options.append_threads) runtime.directory = directory.get();
     for (Runtime& runtime : options.background_threads) runtime.directory = directory.get();
     for (Runtime& runtime : options.bulk_read_threads) runtime.directory = directory.get();
     return std::make_unique<Controller>(options, std::move(directory));

@@ -17,6 +17,7 @@ struct ControllerOptions {
     ControllerIndex index = 0;
     Runtime control;
     std::vector<Runtime> workers;
+    std::vector<Runtime> append_threads;  // Equally many for each set of workers, or none.
     std::vector<Runtime> background_threads;
     std::vector<Runtime> bulk_read_threads;
     std::vector<FrontendFactory> frontends;

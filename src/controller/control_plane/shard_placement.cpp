@@ -76,9 +76,10 @@ bool ShardPlacement::follow_moved_log(ShardId shard, const Topology& topology) {
 }
 
 // A worker sends a batch to each drive group in which it has a shard, so a second drive group would double its
-// messages.
+// messages, unless they are merged with those of other workers.
 bool ShardPlacement::can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const {
     if (context_.get_worker_set(target) != context_.get_worker_set(shards_[shard].home)) return false;
+    if (!context_.log_streams.empty()) return true;
     bool is_target_empty = true;
     for (const LoadBalancer::Shard& other : placement) {
         if (other.owner != target) continue;

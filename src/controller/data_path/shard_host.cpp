@@ -20,7 +20,7 @@ ShardHost::DriveGroupLinks::DriveGroupLinks(const Options& options, size_t index
     : drives(
           options.runtime, options.config, index,
           [controller = options.controller.index] { return DriveHeartbeat{controller}; }, &shared_links),
-      batcher(options.runtime.executor, drives, options.config.log.batch_interval) {}
+      batcher(options.runtime.executor, drives, options.config.log.batch_interval, options.log_stream) {}
 
 ShardHost::Shard::Shard(const Options& options, ShardId id)
     : id(id),

@@ -30,6 +30,7 @@ public:
         const KeyRing& data_keys;
         const CatalogSnapshot& catalog;
         Listener& listener;
+        LogStream* log_stream = nullptr;
     };
 
     explicit ShardHost(const Options& options);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/thread_layout.h"
 #include "controller/volume_service.h"
 #include "log/takeover.h"
 #include "store/store.h"
@@ -19,6 +20,7 @@ public:
 };
 
 class KeyRing;
+class LogStream;
 class Worker;
 
 // Shared by the threads of a controller, and constant once they run.
@@ -32,17 +34,19 @@ struct WorkerContext {
     std::vector<BackgroundThread> background_threads;
     std::vector<BackgroundThread> bulk_read_threads;
     std::vector<Frontend*> frontends;
+    std::vector<LogStream*> log_streams;  // By set of workers. Empty without append threads.
 
-    // With reserved workers, each controller's preferred shards have their own set of workers.
-    size_t get_worker_set_count() const {
-        return config.controller.reserve_failover_workers && config.controller.worker_count > 1 ? kControllerCount : 1;
-    }
-    size_t get_worker_set_size() const { return config.controller.worker_count / get_worker_set_count(); }
+    size_t get_worker_set_count() const { return ThreadLayout(config.controller).get_set_count(); }
+    size_t get_worker_set_size() const { return ThreadLayout(config.controller).get_workers_per_set(); }
     size_t get_worker_set(size_t worker_index) const { return worker_index / get_worker_set_size(); }
+    LogStream* find_log_stream(size_t worker_index) const {
+        return log_streams.empty() ? nullptr : log_streams[get_worker_set(worker_index) % log_streams.size()];
+    }
     size_t get_initial_home(ShardId shard) const { return get_default_home(shard, config.get_drive_group_count()); }
     // A worker gets shards of as few drive groups as possible, because it sends a batch to each of them.
     size_t get_default_home(ShardId shard, size_t drive_group_count) const {
-        const size_t owned_drive_group_count = count_drive_groups_per_controller(drive_group_count);
+        const size_t owned_drive_group_count =
+            count_drive_groups_per_controller(drive_group_count, /*has_shared_log_streams=*/false);
         const size_t set_size = get_worker_set_size();
         const size_t first_worker = get_shard_drive_group(shard, owned_drive_group_count) % set_size;
         const size_t worker_count = divide_rounding_up(set_size - first_worker, owned_drive_group_count);

@@ -3,12 +3,12 @@
 Trigger: a plain NBD client keeps 4 writes of 1 MiB outstanding through the controller that does not own the volume.
 That controller is paused for less than array.failure_timeout. The client resets its connection and writes newer data
 through the owner, which acknowledges it and reads it back. The network delays nothing, and the reset is in the paused
-controller's socket when it resumes. --network-threads sets controller.network_thread_count to 1.
+controller's socket when it resumes. --append-threads sets controller.append_thread_count to 1.
 
 Expected (docs/guarantees.md): only pieces that the owner has already admitted are executed after a close, so the newer
 data remains. With --control the client closes 100 ms before the pause.
 """
-# variants: --network-threads
+# variants: --append-threads
 import contextlib
 import os
 import random
@@ -84,7 +84,7 @@ def run_trial(cluster, owner, name, handle):
 
 
 def detect_fault():
-    settings = {"controller.network_thread_count": 1} if "--network-threads" in sys.argv else {}
+    settings = {"controller.append_thread_count": 1} if "--append-threads" in sys.argv else {}
     with run_cluster(settings | {"array.failure_timeout": "10s"}) as cluster:
         owner, name = create_volume_on_leader(cluster)
         with cluster.open_volume(name, owner) as handle:

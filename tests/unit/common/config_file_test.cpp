@@ -79,7 +79,7 @@ TEST(ConfigFileTest, RejectsInconsistentSettings) {
     EXPECT_THAT(get_setting_error("drive-01.name=drive-00"), HasSubstr("two nodes"));
     EXPECT_THAT(get_setting_error("drive-01.log_port=20000"), HasSubstr("controller-0.nbd_port"));
     EXPECT_THAT(get_setting_error("drive-01.log_path=drive-00/log"), HasSubstr("drive-00.log_path"));
-    EXPECT_THAT(get_setting_error("controller-0.foreground_cpus=1"), HasSubstr("one per worker"));
+    EXPECT_THAT(get_setting_error("controller-0.foreground_cpus=1"), HasSubstr("list at least 4"));
     EXPECT_THAT(get_setting_error("admin.tls_key_file=key"), HasSubstr("admin.tls_certificate_file"));
     EXPECT_THAT(get_setting_error("array.secret_file="), HasSubstr("array.secret_file is missing"));
     EXPECT_THAT(get_setting_error("array.heartbeat_interval=1s"), HasSubstr("at least twice"));

@@ -29,7 +29,7 @@ protected:
     void expect_no_polling() {
         const Config resolved = resolve_controller(32);
         EXPECT_EQ(resolved.io.poll_duration, 0ns);
-        EXPECT_EQ(resolved.controller.network_thread_count, 0U);
+        EXPECT_EQ(resolved.controller.append_thread_count, 0U);
         EXPECT_TRUE(resolved.controllers[1].foreground_cpus.empty());
     }
 
@@ -38,14 +38,14 @@ protected:
 };
 
 TEST_F(NodeDefaultsTest, ControllerThreadsFollowTheCpuCount) {
-    for (const auto& [cpu_count, network_count, background_count] :
-         {std::array{6U, 0U, 2U}, {8, 0, 4}, {12, 1, 4}, {16, 2, 4}, {64, 2, 8}}) {
+    for (const auto& [cpu_count, append_count, foreground_count, background_count] :
+         {std::array{6U, 0U, 4U, 2U}, {8, 0, 4, 4}, {12, 2, 8, 4}, {16, 2, 12, 4}, {64, 2, 12, 8}}) {
         const Config resolved = resolve_controller(cpu_count);
-        EXPECT_EQ(resolved.controller.network_thread_count, network_count);
+        EXPECT_EQ(resolved.controller.append_thread_count, append_count);
         EXPECT_EQ(resolved.controller.background_thread_count, background_count);
         EXPECT_EQ(resolved.io.poll_duration, 1ms);
         std::vector<int> cpus = resolved.controllers[1].foreground_cpus;
-        EXPECT_EQ(cpus.size(), 4 * (1 + network_count));
+        EXPECT_EQ(cpus.size(), foreground_count);
         std::ranges::copy(resolved.controllers[1].background_cpus, std::back_inserter(cpus));
         EXPECT_THAT(cpus, testing::UnorderedElementsAreArray(resources.cpus));
     }
@@ -76,7 +76,7 @@ TEST_F(NodeDefaultsTest, ExplicitSettingsWin) {
     config.controllers[1].foreground_cpus = {8, 9, 10, 11, 12, 13, 14, 15};
     const Config resolved = resolve_controller(32);
     EXPECT_EQ(resolved.io.poll_duration, 1ms);
-    EXPECT_EQ(resolved.controller.network_thread_count, 1U);
+    EXPECT_EQ(resolved.controller.append_thread_count, 2U);
     EXPECT_EQ(resolved.controllers[1].foreground_cpus, config.controllers[1].foreground_cpus);
 }
 

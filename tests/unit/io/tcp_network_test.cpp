@@ -45,16 +45,14 @@ struct RecordingHandler : ConnectionHandler {
 
 struct NetworkVariant {
     TrafficClass traffic_class = TrafficClass::kLowLatency;
-    size_t network_thread_count = 0;
+    bool has_bulk_send_thread = false;
     Duration poll_duration{};
     bool has_arrival_times = false;
 };
 
 class TcpNetworkTest : public ReactorFixture, public testing::WithParamInterface<NetworkVariant> {
 protected:
-    TcpNetworkTest()
-        : ReactorFixture(
-              {{GetParam().poll_duration, true}, std::vector(GetParam().network_thread_count, std::vector<int>())}) {}
+    TcpNetworkTest() : ReactorFixture({{GetParam().poll_duration, true}, GetParam().has_bulk_send_thread}) {}
     void SetUp() override {
         client = wait_for_result(network.connect(address, GetParam().traffic_class)).value();
         reactor->run_until([&] { return server != nullptr; });
@@ -419,8 +417,8 @@ TEST_P(TcpNetworkTest, ConnectResolvesHostNames) {
 
 INSTANTIATE_TEST_SUITE_P(Variants, TcpNetworkTest,
                          testing::Values(NetworkVariant{}, NetworkVariant{TrafficClass::kBulk},
-                                         NetworkVariant{.network_thread_count = 1},
-                                         NetworkVariant{.network_thread_count = 2, .poll_duration = 1ms},
+                                         NetworkVariant{.has_bulk_send_thread = true},
+                                         NetworkVariant{.has_bulk_send_thread = true, .poll_duration = 1ms},
                                          NetworkVariant{.has_arrival_times = true}));
 
 class ArrivalTimeTest : public TcpNetworkTest {

@@ -32,7 +32,7 @@ TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
     EXPECT_GT(*config.io.poll_duration, 0s);
 }
 
-TEST(CpuLayoutTest, GivesUpANetworkThreadBeforeClientCpus) {
+TEST(CpuLayoutTest, GivesUpAppendThreadsBeforeClientCpus) {
     Config config = make_local_config(*find_profile("saltmarsh"));
     for (const auto& [cpu_count, controller_count, client_count, background_count] :
          {std::array{32, 12, 5, 8}, {28, 8, 5, 8}, {24, 8, 5, 5}, {20, 8, 4, 4}}) {
