@@ -9,7 +9,8 @@ namespace vdarray {
 ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers)
     : context_(context),
       workers_(workers),
-      balancer_(context.config.controller.worker_count, context.config.controller.balance_threshold),
+      balancer_(context.config.controller.worker_count, context.config.controller.balance_threshold,
+                LoadBalancer::kWorkerMoveInterval),
       moves_(executor) {
     for (size_t shard = 0; shard < shards_.size(); ++shard) {
         shards_[shard] = {.home = context.get_initial_home(shard),

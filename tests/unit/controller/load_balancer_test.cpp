@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 namespace vdarray {
 namespace {
 
@@ -23,6 +25,27 @@ TEST(LoadBalancerTest, NothingMovesForASmallGainOrALightLoad) {
     const Shards shards = {{0, 0, 50}, {1, 0, 50}};
     EXPECT_THAT(LoadBalancer(2, 101).plan_moves(shards, kAllowAll, {}), IsEmpty());
     EXPECT_THAT(LoadBalancer(2, 0).plan_moves(shards, kAllowAll, {}), IsEmpty());
+}
+
+TEST(LoadBalancerTest, OnePlanEvensOutZipfLoadsAndIsStable) {
+    constexpr size_t kOwnerCount = 4;
+    constexpr ShardId kShardCount = 16;
+    for (const double exponent : {0.3, 0.5, 0.6, 0.8, 1.0, 1.2}) {
+        Shards shards;
+        for (ShardId id = 0; id < kShardCount; ++id) shards.push_back({id, id % kOwnerCount});
+        uint64_t total_load = 0;
+        for (size_t volume = 0; volume < 200; ++volume) {
+            const auto load = static_cast<uint64_t>(20'000 * std::pow(volume + 1, -exponent));
+            shards[volume % kShardCount].load += load;
+            total_load += load;
+        }
+        LoadBalancer balancer(kOwnerCount, 10);
+        for (const auto& move : balancer.plan_moves(shards, kAllowAll, {})) shards[move.id] = move;
+        std::array<uint64_t, kOwnerCount> loads{};
+        for (const auto& shard : shards) loads[shard.owner] += shard.load;
+        EXPECT_LE(std::ranges::max(loads), 1.06 * std::max(total_load / kOwnerCount, shards[0].load)) << exponent;
+        EXPECT_THAT(balancer.plan_moves(shards, kAllowAll, {}), IsEmpty()) << exponent;
+    }
 }
 
 TEST(LoadBalancerTest, FilterRestrictsShardsAndTargets) {
