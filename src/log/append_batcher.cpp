@@ -134,13 +134,12 @@ void AppendBatcher::start_batch() {
     }
 }
 
-// A batch of checks that may wait uses the slower schedule, unless other batches are sent to these drives anyway.
+// A batch of checks that may wait uses the slower schedule, unless other batches are about to go to these drives.
 void AppendBatcher::choose_schedule() {
     Duration interval = kMaxResendCheckInterval;
     for (const RecordQueue* queue : queues_) interval = std::min(interval, queue->get_max_batch_delay());
     schedule_ = &stream_state_->check_schedule;
-    if (interval <= batch_interval_ ||
-        stream_state_->append_schedule.get_last_send_time() + batch_interval_ > batch_time_) {
+    if (interval <= batch_interval_ || stream_state_->append_schedule.get_last_send_time() > batch_time_) {
         interval = batch_interval_;
         schedule_ = &stream_state_->append_schedule;
     }

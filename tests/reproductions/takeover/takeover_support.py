@@ -112,7 +112,7 @@ class Array:
     def get_port_set(self, name):
         for node in self.config["controllers"]:
             if node["name"] == name:
-                return f"{node['peer_port']}-{node['peer_port'] + self.config['controller'].get('worker_count', 4)}"
+                return f"{node['peer_port']}-{node['peer_port'] + self.config['controller'].get('worker_count', 8)}"
         if name == OBJECT_STORE:
             return str(self.nodes[name]["s3_port"])
         node = next(node for node in self.config["drives"] if node["name"] == name)
