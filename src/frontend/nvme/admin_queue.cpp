@@ -71,6 +71,7 @@ void AdminQueue::on_closed() {
 void AdminQueue::end_association() {
     key_.association = 0;
     shutdown_timer_.cancel();
+    subsystem_.set_path_usable(*this, false);
     subsystem_.invalidate_host_paths();
     for (const auto& [queue_id, queue] : std::exchange(io_queues_, {})) {
         get_pool().close_connection(queue.connection);
@@ -89,11 +90,13 @@ CommandStatus AdminQueue::add_io_queue(uint16_t queue_id, const HostIdentity& ho
     const bool is_new = io_queues_.emplace(queue_id, IoQueueLocation{&pool, connection}).second;
     subsystem_.invalidate_host_paths();
     if (io_queues_.size() == 1) get_pool().get_traffic_meter().record_attachment({host_.address, host_.nqn});
+    if (is_new && io_queues_.size() == 1) subsystem_.set_path_usable(*this, true);
     return is_new ? CommandStatus::kSuccess : CommandStatus::kSequenceError;
 }
 
 void AdminQueue::handle_lost_io_queue() {
     if (shutdown_timer_.is_pending()) return;
+    subsystem_.set_path_usable(*this, false);
     shutdown_timer_.start(kShutdownTimeout, [this] { close_with_reason("one of its I/O queues has ended"); });
 }
 
@@ -420,10 +423,18 @@ void AdminQueue::update_namespace(VolumeId id, const HostAccess& access) {
 }
 
 // No group is ever inaccessible: a request for a shard without an owner waits, so a lost notice cannot park I/O.
+void AdminQueue::set_path_index(size_t index, size_t path_count) {
+    path_index_ = index;
+    path_count_ = path_count;
+    update_ana_states();
+    send_pending_notice();
+}
+
 void AdminQueue::update_ana_states() {
     std::vector<AnaState> states(catalog_->shard_count);
-    for (size_t shard = 0; shard < states.size(); ++shard) {
-        states[shard] = get_service().is_shard_local(shard) ? AnaState::kOptimized : AnaState::kNonOptimized;
+    for (size_t shard = 0, local_rank = 0; shard < states.size(); ++shard) {
+        const bool is_optimized = get_service().is_shard_local(shard) && local_rank++ % path_count_ == path_index_;
+        states[shard] = is_optimized ? AnaState::kOptimized : AnaState::kNonOptimized;
     }
     if (states == ana_states_) return;
     ana_states_ = std::move(states);

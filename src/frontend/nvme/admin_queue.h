@@ -22,6 +22,9 @@ public:
     AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQueueOptions options);
 
     const AssociationKey& get_key() const { return key_; }
+    const HostIdentity& get_host() const { return host_; }
+    // The path is optimized for the local shards whose rank modulo `path_count` is `index`.
+    void set_path_index(size_t index, size_t path_count);
     // Absent until the association has an I/O queue.
     std::optional<HostPath> get_host_path() const;
     // Registers `connection`, which is about to move to `pool`. A queue id is accepted once per association.
@@ -92,6 +95,8 @@ private:
     NamespaceMap namespaces_;
     std::map<VolumeId, Attachment> attachments_;  // One per namespace.
     std::set<VolumeId> changed_namespaces_;
+    size_t path_index_ = 0;
+    size_t path_count_ = 1;
     std::vector<AnaState> ana_states_;
     uint64_t ana_change_count_ = 0;
 

@@ -37,6 +37,23 @@ AdminQueue* Subsystem::find_admin_queue(uint16_t controller_id) const {
     return entry == admin_queues_.end() ? nullptr : entry->second;
 }
 
+// A write that follows one on another association needs a proof. Linux's round-robin and queue-depth policies alternate
+// between the optimized paths, so a host gets only one for each shard. Of the paths from one address only the newest
+// counts, because the host may have abandoned the others.
+void Subsystem::set_path_usable(AdminQueue& queue, bool is_usable) {
+    std::vector<AdminQueue*>& paths = usable_paths_[queue.get_host().nqn];
+    std::erase(paths, &queue);
+    if (is_usable) paths.push_back(&queue);
+    std::map<std::string_view, AdminQueue*> newest_paths;
+    for (AdminQueue* path : paths) newest_paths[path->get_host().address] = path;
+    for (AdminQueue* path : paths) {
+        const auto newest = newest_paths.find(path->get_host().address);
+        const size_t index = std::distance(newest_paths.begin(), newest->second == path ? newest : newest_paths.end());
+        path->set_path_index(index, newest_paths.size());
+    }
+    if (paths.empty()) usable_paths_.erase(queue.get_host().nqn);
+}
+
 // Takes turns between the workers, but leaves those that are reserved for failover asleep.
 ConnectionPool& Subsystem::choose_io_pool() {
     const VolumeService& service = get_pool(kListeningWorker).get_service();

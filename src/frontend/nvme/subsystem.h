@@ -27,6 +27,8 @@ public:
     uint16_t register_admin_queue(AdminQueue& queue);
     void unregister_admin_queue(uint16_t controller_id) { admin_queues_.erase(controller_id); }
     AdminQueue* find_admin_queue(uint16_t controller_id) const;
+    // Call when `queue` gets its first I/O queue, and when it loses one. Divides the shards among its host's paths.
+    void set_path_usable(AdminQueue& queue, bool is_usable);
     ConnectionPool& choose_io_pool();
     // The namespaces that were created, resized or deleted. The result for the last pair of versions is cached.
     const std::vector<VolumeId>& list_changed_volumes(const Catalog& previous, const Catalog& current);
@@ -42,6 +44,7 @@ private:
     const std::string nqn_;
     const uint16_t first_controller_id_;
     std::map<uint16_t, AdminQueue*> admin_queues_;
+    std::map<std::string, std::vector<AdminQueue*>> usable_paths_;  // By host NQN, oldest first.
     HostPathList host_paths_;  // Cached, because every heartbeat asks for it on a thread that serves I/O.
     size_t io_queue_count_ = 0;
     std::pair<uint64_t, uint64_t> compared_versions_;

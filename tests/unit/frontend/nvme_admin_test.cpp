@@ -57,6 +57,24 @@ TEST_F(NvmeAdminTest, OwnershipChangeSendsANoticeAndUpdatesTheAnaLog) {
     EXPECT_EQ(read_drive_group_of_volume().state, AnaState::kOptimized);
 }
 
+TEST_F(NvmeAdminTest, OnlyTheNewestPathFromAnAddressIsOptimizedUntilItLosesAnIoQueue) {
+    const auto read_first_state = [](TestQueue& admin) {
+        return load_field<AnaGroup>(admin.read_log_page(LogPage::kAna, 4096), sizeof(AnaLogHeader)).state;
+    };
+    Association older = create_association();
+    Association newer = create_association();
+    add_io_queue(older);
+    add_io_queue(newer);
+    EXPECT_EQ(read_first_state(newer.admin), AnaState::kOptimized);
+    older.admin.send_event_request();
+    EXPECT_EQ(older.admin.receive_result().value, kAnaNotice);
+    EXPECT_EQ(read_first_state(older.admin), AnaState::kNonOptimized);
+    queues.pop_back();
+    older.admin.send_event_request();
+    EXPECT_EQ(older.admin.receive_result().value, kAnaNotice);
+    EXPECT_EQ(read_first_state(older.admin), AnaState::kOptimized);
+}
+
 TEST_F(NvmeAdminTest, NewResizedAndDeletedVolumesAreReported) {
     TestQueue& admin = create_association().admin;
     const auto receive_changed_ids = [&] {
