@@ -30,11 +30,12 @@ struct Piece {
     bool is_cancellation = false;  // Has no request, and cancels the piece `id` if that still waits for admission.
     bool is_confirmation = false;  // Has no request, and answers IoStatus::kNeedsConfirmation for the piece `id`.
     bool is_backlogged = false;    // Its flow values throughput over latency.
-    uint64_t known_local_mutation_count = kConfirmed;  // See data_path/confirmation_queue.h.
+    uint64_t known_local_mutation_count = kConfirmed;  // See data_path/local_mutation_counter.h.
+    uint64_t known_refusal_count = 0;                  // See data_path/refusal_table.h.
     IoRequest request;
 
     VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, is_cancellation, is_confirmation, is_backlogged,
-                   known_local_mutation_count, request)
+                   known_local_mutation_count, known_refusal_count, request)
 };
 
 constexpr bool is_mutation(IoOperation operation) {
@@ -44,15 +45,5 @@ constexpr bool is_mutation(IoOperation operation) {
 
 // Such a request has no client, and bypasses the scheduler.
 constexpr bool is_control_operation(IoOperation operation) { return operation >= IoOperation::kGetSnapshotUsage; }
-
-// Includes the other router's pieces, because a client can abandon a write and repeat it through the other controller.
-inline bool overlaps_earlier_piece(const Piece& piece, std::span<const Piece> earlier_pieces) {
-    const IoRequest& request = piece.request;
-    return std::ranges::any_of(earlier_pieces, [&](const Piece& earlier_piece) {
-        const IoRequest& earlier = earlier_piece.request;
-        return earlier.volume == request.volume && earlier.offset < request.offset + request.length &&
-               request.offset < earlier.offset + earlier.length;
-    });
-}
 
 }  // namespace vdarray

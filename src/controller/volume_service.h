@@ -31,16 +31,13 @@ enum class IoOperation : uint8_t {
 
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
-    uint64_t host = 0;          // Hash of the host NQN or NBD client id. 0: anonymous, never held.
-    uint64_t association = 0;   // Unique per NVMe association, exclusive NBD connection or NBD client generation.
-    uint64_t proof_id = 0;      // See IoStatus::kNeedsProof.
-    bool is_multipath = false;  // The host sends its requests to whichever controller owns the shard.
-    // Unless 0, the write gets kNeedsProof if the owner has refused any since it reported this
-    // IoResult::refusal_version.
-    uint64_t expected_refusal_version = 0;
+    uint64_t host = 0;            // Hash of the host NQN or NBD client id. 0: anonymous, never held.
+    uint64_t association = 0;     // Unique per NVMe association, exclusive NBD connection or NBD client generation.
+    uint64_t proof_id = 0;        // Set by the router. See IoStatus::kNeedsProof.
+    bool is_multipath = false;    // The host sends its requests to whichever controller owns the shard.
     uint64_t exclusive_host = 0;  // Hash of the name of an exclusive NBD host, or 0. Equals `host` without a client id.
 
-    VDARRAY_FIELDS(host, association, proof_id, is_multipath, expected_refusal_version, exclusive_host)
+    VDARRAY_FIELDS(host, association, proof_id, is_multipath, exclusive_host)
 };
 
 using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.
@@ -49,6 +46,33 @@ using ConnectionId = uint64_t;  // Unique within a controller, and kept when the
 struct RequestStream {
     uint16_t id = 0;      // 0 if the request continues no stream.
     bool is_log = false;  // Its writes rewrite the end of their predecessors.
+};
+
+// The volume, WriterIdentity::host and WriterIdentity::association.
+using WriterKey = std::tuple<VolumeId, uint64_t, uint64_t>;
+
+struct ProofRequest {
+    ShardId shard = 0;
+    ConnectionId connection = 0;
+    // The rest belongs to the VolumeService.
+    WriterKey writer;
+    uint64_t token = 0;
+    uint64_t number = 0;
+};
+
+// Outlives the requests that refer to it.
+class WriterProver {
+public:
+    virtual ~WriterProver() = default;
+    // Obtains proof, begun after this call, that the host still uses the association of `request.connection`. Later
+    // calls VolumeService::finish_proof, also if that connection has closed. May be called on any worker.
+    virtual void request_proof(const ProofRequest& request) = 0;
+};
+
+// See data_path/reorder_buffer.h.
+struct SubmissionOrder {
+    uint64_t number = 0;  // Counts a worker's client mutations of one shard from 1. 0: any other request.
+    uint32_t worker_index = 0;
 };
 
 // The frontend has checked that the range is non-empty, sector-aligned and inside the volume, and that a read or write
@@ -70,7 +94,8 @@ struct IoRequest {
     uint64_t catalog_version = 0;
     std::optional<Instant> limit_deadline;        // From then on, the limit of its volume does not delay it.
     std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
-    std::optional<RequestStream> stream;          // For a resubmitted write: IoResult::stream of its refusal.
+    WriterProver* prover = nullptr;               // Required for a mutation whose `writer` has a host.
+    SubmissionOrder submission;                   // Set by the VolumeService.
 
     VolumeDataset get_dataset() const {
         return {dataset.branch == kNoBranch ? BranchId{volume} : dataset.branch, dataset.generation};
@@ -78,6 +103,10 @@ struct IoRequest {
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, dataset, base_dataset, pause_timeout_ms, host,
                    catalog_version)
 };
+
+inline WriterKey get_writer_key(const IoRequest& request) {
+    return {request.volume, request.writer.host, request.writer.association};
+}
 
 // Returns the number of bytes that the request or its result carries.
 inline uint64_t get_data_size(const IoRequest& request) {
@@ -89,9 +118,9 @@ enum class IoStatus : uint8_t {
     kNoSpace,
     kNoVolume,  // It was deleted, or is no longer visible to the host.
     kDataLoss,
-    // The write came from an association other than the one last recorded for its host and volume. The frontend must
-    // obtain proof, begun after this result, that the host still uses the association, and then submit the request
-    // again with IoResult::proof_id. One proof serves all results received before it began. This can repeat.
+    // Only from an owner to a router. The write came from an association other than the one last recorded for its host
+    // and volume. The router sends it again with IoResult::proof_id, after a proof that began after this result. This
+    // can repeat. If `proof_id` is 0, the write only followed a refused one, and needs no proof of its own.
     kNeedsProof,
     kCancelled,  // By VolumeService::cancel_requests, or for lack of a proof. A multipath host sends it again.
     kDeferred,   // Only from an owner to a router, which keeps the piece for the next epoch.
@@ -114,19 +143,17 @@ struct IoResult {
     uint64_t proof_id = 0;
     // A non-empty prefix of the range, for kGetAllocation. For kGetChanges, `is_allocated` means that it may differ.
     std::vector<AllocationExtent> extents;
-    Buffer data;                      // For kRead.
-    ReadVersion version;              // For a piece of a kRead.
-    uint8_t backpressure = 0;         // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
-    bool is_backlogged = false;       // Its flow was, when its last piece started.
-    std::vector<Buffer> data_pieces;  // Replaces `data` for a kRead that was split, so that no copy joins the pieces.
-    // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
-    uint64_t refusal_version = 0;
-    uint64_t local_mutation_count = 0;  // For a piece of a mutation. See data_path/confirmation_queue.h.
-    RequestStream stream;               // For kNeedsProof. Set by the router.
+    Buffer data;                        // For kRead.
+    ReadVersion version;                // For a piece of a kRead.
+    uint8_t backpressure = 0;           // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
+    bool is_backlogged = false;         // Its flow was, when its last piece started.
+    std::vector<Buffer> data_pieces;    // Replaces `data` for a kRead that was split, so that no copy joins the pieces.
+    uint64_t refusal_number = 0;        // For kNeedsProof. See data_path/refusal_table.h.
+    uint64_t local_mutation_count = 0;  // For a piece of a mutation. See data_path/local_mutation_counter.h.
 
     // Returns the consecutive parts of a kRead's data.
     std::span<Buffer> get_read_data() { return data_pieces.empty() ? std::span(&data, 1) : std::span(data_pieces); }
-    VDARRAY_FIELDS(status, proof_id, extents, version, backpressure, refusal_version, local_mutation_count)
+    VDARRAY_FIELDS(status, proof_id, extents, version, backpressure, refusal_number, local_mutation_count)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;
@@ -142,10 +169,14 @@ public:
     virtual ~VolumeService() = default;
 
     // Accepts a request for any shard. Requests wait through takeovers and quorum loss. `on_complete` runs later on
-    // this worker, or is destroyed uncalled after Frontend::reset_clients.
+    // this worker, or is destroyed uncalled after Frontend::reset_clients. The overlapping mutations of a connection
+    // take effect in the order of their submission.
     virtual void submit(IoRequest request, Callback<IoResult> on_complete) = 0;
     // Cancels the pieces that the shard's owner has not admitted yet.
     virtual void cancel_requests(ShardId shard, ConnectionId connection) = 0;
+    // Answers WriterProver::request_proof. Unless `is_proven`, the connection's writes that wait for it are cancelled.
+    // Must not be called from a callback of `submit`.
+    virtual void finish_proof(const ProofRequest& request, bool is_proven) = 0;
 
     // Includes every update completed before the call. Gives kUnavailable if the catalog cannot be confirmed.
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;

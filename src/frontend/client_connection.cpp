@@ -66,6 +66,7 @@ void ClientConnection::close() {
     is_open_ = false;
     timeout_timer_.cancel();
     pool_.remove_connection(*this);
+    fail_proof();
     on_closed();
 }
 
@@ -308,58 +309,43 @@ void ClientConnection::finish_measurement(RequestMeasurement& measurement) const
 void ClientConnection::submit(ClientRequest request) {
     if (stream_ && request.io.operation == IoOperation::kWrite)
         start_write_trace(request.io.offset, request.tag, stream_->get_arrival_time().value_or(input_time_));
-    if (write_sequencer_.try_start_request(request)) submit_to_pool(std::move(request));
-}
-
-void ClientConnection::submit_to_pool(ClientRequest request) {
     if (!is_open_) return;
-    if (is_request_revoked(request)) return refuse_revoked_request(std::move(request));
+    if (is_request_revoked(request)) return handle_result(std::move(request), {.status = IoStatus::kNoVolume});
     request.io.connection = id_;
+    request.io.prover = &pool_;
     pool_.submit(*this, std::move(request));
-}
-
-// Each refusal can start the next overlapping write, and a recursion over thousands of them could exhaust the stack.
-void ClientConnection::refuse_revoked_request(ClientRequest request) {
-    revoked_requests_.push_back(std::move(request));
-    if (revoked_requests_.size() > 1) return;
-    for (; !revoked_requests_.empty(); revoked_requests_.pop_front())
-        handle_result(std::move(revoked_requests_.front()), {.status = IoStatus::kNoVolume});
 }
 
 void ClientConnection::handle_result(ClientRequest request, IoResult result) {
     has_progressed_ = true;
     if (result.status == IoStatus::kOk) finish_measurement(request.measurement);
-    if (result.status != IoStatus::kNeedsProof) {
-        for (ClientRequest& write : write_sequencer_.finish_request(request, result.refusal_version))
-            submit_to_pool(std::move(write));
-        trace_write_result(request.io.offset, request.tag);
-        backlogged_result_count_ = result.is_backlogged ? backlogged_result_count_ + 1 : 0;
-        on_result(request, std::move(result));
-        if (is_open_ && backlogged_result_count_ >= kMinBulkResultCount) stream_->mark_output_as_bulk();
-        return;
-    }
-    request.io.stream = result.stream;
-    if (!write_sequencer_.handle_refusal(request)) return;
-    request.io.writer.proof_id = result.proof_id;
-    writes_awaiting_proof_.push_back(std::move(request));
+    trace_write_result(request.io.offset, request.tag);
+    backlogged_result_count_ = result.is_backlogged ? backlogged_result_count_ + 1 : 0;
+    on_result(request, std::move(result));
+    if (is_open_ && backlogged_result_count_ >= kMinBulkResultCount) stream_->mark_output_as_bulk();
+}
+
+void ClientConnection::request_proof(const ProofRequest& request) {
+    waiting_proofs_.push_back(request);
     start_next_proof();
 }
 
 void ClientConnection::start_next_proof() {
-    if (!writes_in_proof_.empty() || writes_awaiting_proof_.empty()) return;
-    writes_in_proof_.swap(writes_awaiting_proof_);
+    if (!running_proofs_.empty() || waiting_proofs_.empty()) return;
+    running_proofs_.swap(waiting_proofs_);
     start_proof();
 }
 
+// A protocol that finds its association fenced closes the connection first.
 void ClientConnection::complete_proof() {
-    for (ClientRequest& request : std::exchange(writes_in_proof_, {})) submit_to_pool(std::move(request));
+    for (const ProofRequest& request : std::exchange(running_proofs_, {})) pool_.finish_proof(request, is_open_);
     start_next_proof();
 }
 
 void ClientConnection::fail_proof() {
-    std::vector<ClientRequest> writes = std::exchange(writes_in_proof_, {});
-    std::ranges::move(std::exchange(writes_awaiting_proof_, {}), std::back_inserter(writes));
-    for (ClientRequest& write : writes) handle_result(std::move(write), {.status = IoStatus::kCancelled});
+    for (auto* requests : {&running_proofs_, &waiting_proofs_}) {
+        for (const ProofRequest& request : std::exchange(*requests, {})) pool_.finish_proof(request, false);
+    }
 }
 
 void ClientConnection::move_to(ConnectionPool& target, ConnectionFactory factory) {

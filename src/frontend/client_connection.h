@@ -7,7 +7,6 @@
 #include "controller/volume_service.h"
 #include "frontend/memory_budget.h"
 #include "frontend/wire.h"
-#include "frontend/write_sequencer.h"
 
 namespace vdarray {
 
@@ -25,6 +24,14 @@ struct ConnectionContext {
 
 using ConnectionFactory = absl::AnyInvocable<std::unique_ptr<ClientConnection>(ConnectionContext)>;
 
+// `tag` and `detail` belong to the protocol.
+struct ClientRequest {
+    IoRequest io;
+    uint64_t tag = 0;
+    uint16_t detail = 0;
+    RequestMeasurement measurement;  // Finished when the request succeeds.
+};
+
 Reservation make_reservation(const IoRequest& request);
 
 // One phase of a connection on one worker. Its pool destroys it in a deferred callback after close(), so any method may
@@ -37,7 +44,7 @@ public:
     void close();
     // Also logs `reason`.
     void close_with_reason(std::string_view reason);
-    // Resubmits the writes that were held when start_proof was called.
+    // Releases the writes that were held when start_proof was called.
     void complete_proof();
     // Ends every write that waits for a proof with IoStatus::kCancelled.
     void fail_proof();
@@ -56,9 +63,9 @@ protected:
     // While this is true the connection outlasts its stream. Otherwise the end of the stream cancels the submitted
     // requests, as a client that reconnects sends them again. Called whenever input has been consumed.
     virtual bool has_disconnect_request(ByteSpan /*unread_input*/) const { return false; }
-    // If so, the request gets IoStatus::kNoVolume in place of its next submission.
+    // If so, the request gets IoStatus::kNoVolume and is not submitted.
     virtual bool is_request_revoked(const ClientRequest& /*request*/) const { return false; }
-    // Never called with IoStatus::kNeedsProof.
+    // The request no longer has its data.
     virtual void on_result(const ClientRequest& /*request*/, IoResult /*result*/) {}
     // Must lead to complete_proof(), fail_proof() or close(). One proof runs at a time, for all writes that were held
     // when it began.
@@ -146,9 +153,8 @@ private:
     void charge_inherited_output();
     void release_sent_output();
     void release_output_charge(size_t size);
-    void submit_to_pool(ClientRequest request);
-    void refuse_revoked_request(ClientRequest request);
     void handle_result(ClientRequest request, IoResult result);
+    void request_proof(const ProofRequest& request);
     void start_next_proof();
     void close_if_stalled();
     void start_close_timer();
@@ -188,10 +194,8 @@ private:
     bool is_waiting_for_budget_ = false;
     bool has_progressed_ = true;  // Since the last close_if_stalled().
 
-    WriteSequencer write_sequencer_;
-    std::vector<ClientRequest> writes_in_proof_;
-    std::vector<ClientRequest> writes_awaiting_proof_;
-    std::list<ClientRequest> revoked_requests_;  // Empty outside refuse_revoked_request.
+    std::vector<ProofRequest> running_proofs_;
+    std::vector<ProofRequest> waiting_proofs_;
 
     Timer timeout_timer_;
     Timer yield_timer_;       // Pending while the input waits for the executor's next iteration.

@@ -5,6 +5,19 @@
 #include <set>
 
 namespace vdarray {
+namespace {
+
+// Returns a copy that takes over the data and the close monitor, which changes no reference count.
+IoRequest take_owned_members(IoRequest& request) {
+    Buffer data = std::exchange(request.data, {});
+    std::shared_ptr<CloseMonitor> close_monitor = std::exchange(request.close_monitor, {});
+    IoRequest copy = request;
+    copy.data = std::move(data);
+    copy.close_monitor = std::move(close_monitor);
+    return copy;
+}
+
+}  // namespace
 
 ConnectionPool::ConnectionPool(const FrontendWorker& worker, std::string_view protocol)
     : worker_(worker),
@@ -157,12 +170,24 @@ void ConnectionPool::submit(ClientConnection& connection, ClientRequest request)
     }
     const uint32_t index = free_request_indexes_.back();
     free_request_indexes_.pop_back();
+    IoRequest io = take_owned_members(request.io);
     requests_[index] = {&connection, std::move(request), connection.request_indexes_.size()};
     connection.request_indexes_.push_back(index);
     // The captures fit the 16 inline bytes of a Callback.
-    get_service().submit(requests_[index].request.io, [this, index, reset_count = reset_count_](IoResult result) {
+    get_service().submit(std::move(io), [this, index, reset_count = reset_count_](IoResult result) {
         if (reset_count == reset_count_) complete_request(index, std::move(result));
     });
+}
+
+void ConnectionPool::request_proof(const ProofRequest& request) {
+    get_executor().post([this, request] {
+        ClientConnection* connection = find_connection(request.connection);
+        connection != nullptr ? connection->request_proof(request) : finish_proof(request, false);
+    });
+}
+
+void ConnectionPool::finish_proof(const ProofRequest& request, bool is_proven) const {
+    get_executor().defer([&service = get_service(), request, is_proven] { service.finish_proof(request, is_proven); });
 }
 
 void ConnectionPool::complete_request(uint32_t index, IoResult result) {

@@ -7,7 +7,7 @@
 
 namespace vdarray {
 
-class ConnectionPool {
+class ConnectionPool final : public WriterProver {
 public:
     static constexpr size_t kMaxConnectionCount = 16384;
     static constexpr Duration kStallCheckInterval = 5s;
@@ -26,6 +26,7 @@ public:
     TrafficMeter& get_traffic_meter() const { return worker_.traffic_meter; }
 
     // These may be called on any thread.
+    void request_proof(const ProofRequest& request) override;
     const Runtime& get_runtime() const { return worker_.runtime; }
     Executor& get_executor() const { return worker_.runtime.executor; }
     VolumeService& get_service() const { return worker_.service; }
@@ -58,6 +59,7 @@ private:
 
     void submit(ClientConnection& connection, ClientRequest request);
     void complete_request(uint32_t index, IoResult result);
+    void finish_proof(const ProofRequest& request, bool is_proven) const;
 
     const FrontendWorker worker_;
     const std::string_view protocol_;

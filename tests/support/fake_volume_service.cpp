@@ -1,11 +1,11 @@
 #include "support/fake_volume_service.h"
 
+#include "controller/piece.h"
 #include "io/async.h"
 
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kProofToken = 77;
 constexpr Duration kCatalogLatency = 1ms;
 
 }  // namespace
@@ -24,6 +24,7 @@ public:
     void cancel_requests(ShardId /*shard*/, ConnectionId connection) override {
         array_.cancelled_connections.push_back(connection);
     }
+    void finish_proof(const ProofRequest& request, bool is_proven) override { array_.finish_proof(request, is_proven); }
     Task<Result<CatalogSnapshot>> read_catalog() override {
         co_await sleep_for(kCatalogLatency);
         if (!array_.is_catalog_available) co_return absl::UnavailableError("injected");
@@ -114,6 +115,10 @@ void FakeArray::resume_requests() {
 }
 
 void FakeArray::execute_submission(Submission submission) {
+    if (needs_proof(submission.request)) {
+        const IoRequest& request = (unproven_submissions_[++last_proof_number_] = std::move(submission)).request;
+        return request.prover->request_proof({.connection = request.connection, .number = last_proof_number_});
+    }
     runtimes_[submission.worker_index].executor.post(
         [on_complete = std::move(submission.on_complete), result = execute_request(submission.request)]() mutable {
             on_complete(std::move(result));
@@ -133,7 +138,6 @@ IoResult FakeArray::execute_request(const IoRequest& request) {
     if (request.operation == IoOperation::kRead) {
         return {.data = read_volume(request.volume, request.offset, request.length)};
     }
-    if (!is_writer_admitted(request)) return {IoStatus::kNeedsProof, kProofToken};
     sectors_.erase(sectors_.lower_bound({request.volume, request.offset}),
                    sectors_.lower_bound({request.volume, request.offset + request.length}));
     for (size_t offset = 0; offset < request.data.size(); offset += kSectorSize) {
@@ -142,11 +146,18 @@ IoResult FakeArray::execute_request(const IoRequest& request) {
     return {};
 }
 
-bool FakeArray::is_writer_admitted(const IoRequest& request) {
-    if (!is_requiring_proofs || request.writer.host == 0) return true;
-    uint64_t& association = associations_[{request.volume, request.writer.host}];
-    if (request.writer.proof_id == kProofToken) association = request.writer.association;
-    return association == request.writer.association;
+bool FakeArray::needs_proof(const IoRequest& request) const {
+    if (!is_requiring_proofs || request.writer.host == 0 || !is_mutation(request.operation)) return false;
+    const auto entry = associations_.find({request.volume, request.writer.host});
+    return entry == associations_.end() || entry->second != request.writer.association;
+}
+
+void FakeArray::finish_proof(const ProofRequest& proof, bool is_proven) {
+    Submission submission = std::move(unproven_submissions_.extract(proof.number).mapped());
+    if (!is_proven) return submission.on_complete({IoStatus::kCancelled});
+    const IoRequest& request = submission.request;
+    associations_[{request.volume, request.writer.host}] = request.writer.association;
+    execute_submission(std::move(submission));
 }
 
 Buffer FakeArray::read_volume(VolumeId volume, uint64_t offset, size_t length) const {

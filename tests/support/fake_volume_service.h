@@ -60,13 +60,16 @@ private:
 
     void execute_submission(Submission submission);
     IoResult execute_request(const IoRequest& request);
-    bool is_writer_admitted(const IoRequest& request);
+    bool needs_proof(const IoRequest& request) const;
+    void finish_proof(const ProofRequest& proof, bool is_proven);
     std::vector<AllocationExtent> get_extents(const IoRequest& request) const;
 
     std::vector<Runtime> runtimes_;
     CatalogSnapshot catalog_;
     std::map<SectorKey, Buffer> sectors_;
     std::map<std::pair<VolumeId, uint64_t>, uint64_t> associations_;  // By volume and host.
+    std::map<uint64_t, Submission> unproven_submissions_;             // By ProofRequest::number.
+    uint64_t last_proof_number_ = 0;
     std::vector<std::unique_ptr<FakeVolumeService>> services_;
     std::unique_ptr<Frontend> frontend_;
 };

@@ -17,12 +17,7 @@ RoutedRequest::RoutedRequest(IoRequest request, Callback<IoResult> callback, Ins
       on_complete(std::move(callback)),
       arrival_time(arrival_time),
       piece_count(count_pieces(io)) {
-    if (piece_count == 1) return;
-    if (is_mutation(io.operation)) {
-        applied_pieces.resize(piece_count);
-    } else {
-        split_read = std::make_unique<SplitRead>(io.offset, io.length);
-    }
+    if (piece_count > 1 && !is_mutation(io.operation)) split_read = std::make_unique<SplitRead>(io.offset, io.length);
 }
 
 SplitRead::Range RoutedRequest::get_piece_range(uint32_t index) const {
@@ -39,14 +34,8 @@ uint32_t RoutedRequest::get_piece_cost(uint32_t index) const {
 
 uint64_t RoutedRequest::compute_waiting_cost() const {
     uint64_t cost = 0;
-    for (uint32_t index = next_piece_index; index < piece_count; ++index) {
-        if (applied_pieces.empty() || !applied_pieces[index]) cost += get_piece_cost(index);
-    }
+    for (uint32_t index = next_piece_index; index < piece_count; ++index) cost += get_piece_cost(index);
     return cost;
-}
-
-void RoutedRequest::skip_applied_pieces() {
-    while (next_piece_index < applied_pieces.size() && applied_pieces[next_piece_index]) ++next_piece_index;
 }
 
 }  // namespace vdarray

@@ -14,8 +14,7 @@ struct RoutedRequest {
     uint32_t get_piece_cost(uint32_t index) const;
     uint64_t compute_waiting_cost() const;
     bool has_waiting_pieces() const { return next_piece_index < piece_count; }
-    // Moves next_piece_index past the pieces that an earlier submission of the write applied.
-    void skip_applied_pieces();
+    void complete() { on_complete(std::move(result)); }
 
     IoRequest io;
     Callback<IoResult> on_complete;
@@ -24,9 +23,8 @@ struct RoutedRequest {
     uint32_t piece_count = 0;
     uint32_t next_piece_index = 0;
     uint32_t completed_count = 0;
-    RequestStream stream;
+    std::optional<RequestStream> stream;
     bool is_cancelled = false;
-    std::vector<bool> applied_pieces;       // For a write of several pieces.
     std::unique_ptr<SplitRead> split_read;  // For a read of several pieces. The counts are of its round.
 };
 

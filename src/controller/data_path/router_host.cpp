@@ -19,6 +19,8 @@ RouterHost& RouterHost::get_host(size_t worker_index) const { return context_.wo
 // A request or result that crosses a reset is dropped.
 void RouterHost::submit(IoRequest request, Callback<IoResult> on_complete) {
     const ShardId shard = request.shard;
+    if (request.prover != nullptr && request.submission.number == 0 && is_mutation(request.operation))
+        request.submission = {++submission_counts_[shard], static_cast<uint32_t>(worker_index_)};
     if (homes_[shard] == worker_index_) return get_router(shard).submit(std::move(request), std::move(on_complete));
     run_on_home(shard, [reset_count = reset_count_, request = std::move(request),
                         on_complete = make_remote_callback(std::move(on_complete))](Worker& worker) mutable {
@@ -41,6 +43,12 @@ void RouterHost::cancel_requests(ShardId shard, ConnectionId connection) {
     });
 }
 
+void RouterHost::finish_proof(const ProofRequest& request, bool is_proven) {
+    run_on_home(request.shard, [request, is_proven](Worker& home) {
+        if (const auto& router = home.get_routers().routers_[request.shard]) router->finish_proof(request, is_proven);
+    });
+}
+
 void RouterHost::set_volume_limits(const Catalog& catalog) {
     scheduler_.set_volume_limits(catalog);
     AccessCache access;
@@ -51,6 +59,7 @@ void RouterHost::set_volume_limits(const Catalog& catalog) {
 
 void RouterHost::reset() {
     ++reset_count_;
+    submission_counts_ = {};
     for (std::unique_ptr<ShardRouter>& router : routers_) {
         if (router) router->leave_worker();
         router.reset();

@@ -14,6 +14,7 @@ public:
     // As in VolumeService.
     void submit(IoRequest request, Callback<IoResult> on_complete);
     void cancel_requests(ShardId shard, ConnectionId connection);
+    void finish_proof(const ProofRequest& request, bool is_proven);
     // Discards every request. Must be called on all workers.
     void reset();
     // Also removes revoked requests from behind the limits.
@@ -44,6 +45,7 @@ private:
     absl::flat_hash_map<uint64_t, Callback<IoResult>> remote_callbacks_;  // Of requests passed to other workers.
     uint64_t next_remote_callback_id_ = 0;
     std::array<std::unique_ptr<ShardRouter>, kMaxShardCount> routers_;
+    std::array<uint64_t, kMaxShardCount> submission_counts_{};  // See SubmissionOrder.
     RequestScheduler scheduler_;
     std::map<ShardId, absl::flat_hash_set<ConnectionId>> closed_connections_;  // Their requests are not yet cancelled.
     Timer cancellation_timer_{runtime_.executor};

@@ -156,7 +156,7 @@ void ShardOwner::apply_catalog() {
         tasks_.spawn(remove_plaintext());
     }
     catalog_changed_.notify_all();
-    start_pieces(std::exchange(deferred_mutations_, {}));
+    release_deferred_pieces();
 }
 
 bool ShardOwner::needs_later_catalog(const IoRequest& request) const {
@@ -165,51 +165,49 @@ bool ShardOwner::needs_later_catalog(const IoRequest& request) const {
 }
 
 bool ShardOwner::must_defer_mutation(const Piece& piece) const {
-    return (piece.is_retry && is_replaying_headers_) || needs_later_catalog(piece.request) ||
-           overlaps_earlier_piece(piece, deferred_mutations_);
+    return (piece.is_retry && is_replaying_headers_) || needs_later_catalog(piece.request);
 }
 
 void ShardOwner::submit(Piece piece) {
-    const PieceId id = piece.id;
-    if (piece.is_cancellation || piece.is_confirmation) {
-        start_pieces(confirmations_.resolve_piece(id, piece.is_cancellation));
-        if (piece.is_cancellation) cancel_waiting_piece(id);
-        return;
-    }
-    using Decision = ConfirmationQueue::Decision;
-    const Decision decision = id.is_mutation ? confirmations_.add_mutation(piece) : Decision::kPass;
-    if (decision == Decision::kPass) return start_piece(std::move(piece));
-    if (decision == Decision::kHoldForConfirmation) add_early_result(id, {.status = IoStatus::kNeedsConfirmation});
-}
-
-void ShardOwner::start_pieces(std::vector<Piece> pieces) {
-    for (Piece& piece : pieces) start_piece(std::move(piece));
-}
-
-void ShardOwner::start_piece(Piece&& piece) {
+    if (piece.is_cancellation || piece.is_confirmation) return resolve_waiting_piece(piece);
     if (is_control_operation(piece.request.operation)) return tasks_.spawn(serve_control_request(std::move(piece)));
     load_.record_piece(piece);
     if (!are_mutations_waiting()) record_mutation_progress();
-    if (piece.request.operation == IoOperation::kEnforceCatalog) {
-        tasks_.spawn(enforce_catalog(std::move(piece)));
-    } else if (!piece.id.is_mutation) {
-        tasks_.spawn(serve_read(std::move(piece)));
-    } else if (must_defer_mutation(piece)) {
-        deferred_mutations_.push_back(std::move(piece));
-    } else if (!waiting_pieces_.empty() || !try_to_admit(piece)) {
-        waiting_pieces_.push_back(std::move(piece));
-        admit_waiting_pieces();
-    }
+    if (piece.id.is_mutation) return submit_mutation(std::move(piece));
+    if (piece.request.operation == IoOperation::kEnforceCatalog) return tasks_.spawn(enforce_catalog(std::move(piece)));
+    tasks_.spawn(serve_read(std::move(piece)));
 }
 
-void ShardOwner::cancel_waiting_piece(const PieceId& id) {
-    const auto deferred = std::ranges::find(deferred_mutations_, id, &Piece::id);
-    if (deferred != deferred_mutations_.end()) deferred->is_cancelled = true;
-    const auto piece = std::ranges::find(waiting_pieces_, id, &Piece::id);
-    if (piece == waiting_pieces_.end()) return;
-    waiting_pieces_.erase(piece);
-    has_cancellation_since_progress_ = true;
-    add_early_result(id, {.status = IoStatus::kCancelled});
+void ShardOwner::submit_mutation(Piece&& piece) {
+    const AdmissionQueue::Holds holds{local_mutations_.record_arrival(piece), must_defer_mutation(piece)};
+    if (!holds.is_held() && waiting_pieces_.is_empty() && try_to_admit(piece)) return;
+    // Its writer is suspended until this result arrives. A retry can have been applied.
+    if (!piece.is_retry && refusals_.has_missed_refusal(piece)) return refuse_piece(piece, 0);
+    if (holds.needs_confirmation) add_early_result(piece.id, {.status = IoStatus::kNeedsConfirmation});
+    waiting_pieces_.add_piece(std::move(piece), holds);
+    admit_waiting_pieces();
+}
+
+void ShardOwner::resolve_waiting_piece(const Piece& resolution) {
+    if (!are_mutations_waiting()) record_mutation_progress();
+    if (!resolution.is_cancellation) {
+        waiting_pieces_.confirm_piece(resolution.id);
+    } else if (waiting_pieces_.remove_piece(resolution.id)) {
+        has_cancellation_since_progress_ = true;
+        add_early_result(resolution.id, {.status = IoStatus::kCancelled});
+    }
+    admit_waiting_pieces();
+}
+
+void ShardOwner::release_deferred_pieces() {
+    waiting_pieces_.release_deferred_pieces([this](const Piece& piece) { return must_defer_mutation(piece); });
+    admit_waiting_pieces();
+}
+
+void ShardOwner::refuse_piece(const Piece& piece, uint64_t token) {
+    add_early_result(
+        piece.id,
+        {.status = IoStatus::kNeedsProof, .proof_id = token, .refusal_number = refusals_.record_refusal(piece)});
 }
 
 void ShardOwner::add_early_result(const PieceId& id, IoResult result) {
@@ -228,29 +226,28 @@ void ShardOwner::record_mutation_progress() {
 }
 
 void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
-    const auto is_discarded = [controller](const Piece& piece) { return piece.id.controller == controller; };
-    std::erase_if(deferred_mutations_, is_discarded);
-    std::erase_if(waiting_pieces_, is_discarded);
-    start_pieces(confirmations_.discard_pieces(controller));
+    if (!are_mutations_waiting()) record_mutation_progress();
+    waiting_pieces_.remove_pieces(controller);
+    admit_waiting_pieces();
 }
 
 void ShardOwner::admit_waiting_pieces() {
+    if (!waiting_pieces_.has_ready_pieces()) return;
     // Writes that wait for space must not block the records that free it.
-    if (!waiting_pieces_.empty() && is_waiting_for_space()) {
-        std::erase_if(waiting_pieces_, [this](Piece& piece) {
+    if (is_waiting_for_space()) {
+        waiting_pieces_.admit_pieces_out_of_order([this](Piece& piece) {
             return piece.request.operation == IoOperation::kDropVolume && try_to_admit(piece);
         });
     }
-    while (!waiting_pieces_.empty() && try_to_admit(waiting_pieces_.front())) waiting_pieces_.pop_front();
-    if (waiting_pieces_.empty() || admission_timer_.is_pending()) return;
+    waiting_pieces_.admit_pieces([this](Piece& piece) { return try_to_admit(piece); });
+    if (!waiting_pieces_.has_ready_pieces() || admission_timer_.is_pending()) return;
     admission_timer_.start(kAdmissionRetryInterval, [this] { admit_waiting_pieces(); });
 }
 
 void ShardOwner::report_mutation_result(const PieceId& id, IoResult&& result) {
     if (id.is_mutation && result.status != IoStatus::kCancelled && result.status != IoStatus::kNeedsConfirmation)
         record_mutation_progress();
-    result.local_mutation_count = confirmations_.get_local_mutation_count();
-    result.refusal_version = writers_.get_refusal_version();
+    result.local_mutation_count = local_mutations_.get_count();
     result.backpressure = static_cast<uint8_t>(get_backpressure() * UINT8_MAX);
     listener_.on_piece_result(id, std::move(result));
 }
@@ -275,6 +272,10 @@ bool ShardOwner::try_to_admit(Piece& piece) {
     if (!result) {
         const RecordHeader header = make_header(piece, cipher_.is_active() && !piece.request.data.empty());
         if (!log_.get_queue().has_room_for(header)) return false;
+        if (refusals_.has_missed_refusal(piece)) {
+            refuse_piece(piece, 0);
+            return true;
+        }
         // This check must be where the order of writes is decided.
         const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer, executor_.get_time());
         if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
@@ -286,7 +287,8 @@ bool ShardOwner::try_to_admit(Piece& piece) {
             log_.get_queue().append(std::move(record));
             return true;
         }
-        result = {.status = IoStatus::kNeedsProof, .proof_id = token};
+        refuse_piece(piece, token);
+        return true;
     }
     add_early_result(piece.id, *std::move(result));
     return true;
@@ -451,7 +453,7 @@ Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
     for (const Generation generation : *marked_generations) datasets_.record_recovered_marker(generation);
     is_replaying_headers_ = false;
     for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
-    start_pieces(std::exchange(deferred_mutations_, {}));
+    release_deferred_pieces();
 }
 
 Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequences) {
@@ -487,7 +489,8 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
 Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
 
 bool ShardOwner::has_open_mutations() const {
-    return log_.get_queue().has_uncommitted_records() || !waiting_pieces_.empty() || !deferred_mutations_.empty();
+    return log_.get_queue().has_uncommitted_records() || waiting_pieces_.has_ready_pieces() ||
+           waiting_pieces_.has_deferred_pieces();
 }
 
 ShardWait ShardOwner::get_wait() const {

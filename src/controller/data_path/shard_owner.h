@@ -4,10 +4,12 @@
 #include <list>
 
 #include "controller/data_path/access_cache.h"
+#include "controller/data_path/admission_queue.h"
 #include "controller/data_path/applied_piece_table.h"
-#include "controller/data_path/confirmation_queue.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
+#include "controller/data_path/local_mutation_counter.h"
+#include "controller/data_path/refusal_table.h"
 #include "controller/data_path/shard_barrier.h"
 #include "controller/data_path/shard_datasets.h"
 #include "controller/data_path/shard_markers.h"
@@ -86,9 +88,11 @@ private:
     double get_backpressure() const;
     // Returns false, and leaves `piece` unchanged, if it has to wait.
     bool try_to_admit(Piece& piece);
-    void start_piece(Piece&& piece);
-    void start_pieces(std::vector<Piece> pieces);
-    void cancel_waiting_piece(const PieceId& id);
+    void submit_mutation(Piece&& piece);
+    void resolve_waiting_piece(const Piece& resolution);
+    void release_deferred_pieces();
+    // `token` is 0 if the piece needs no proof.
+    void refuse_piece(const Piece& piece, uint64_t token);
     void add_early_result(const PieceId& id, IoResult result);
     bool are_mutations_waiting() const;
     void record_mutation_progress();
@@ -119,7 +123,8 @@ private:
     size_t background_thread_number_;
     AppliedPieceTable applied_pieces_;
     WriterTable writers_;
-    ConfirmationQueue confirmations_;
+    RefusalTable refusals_;
+    LocalMutationCounter local_mutations_;
     CrossingWriteTable crossing_writes_;
     LoadMeter load_;
     std::vector<VolumeId> full_volumes_;    // See PoolSpace.
@@ -132,13 +137,11 @@ private:
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;
     std::vector<RecordHeader> deferred_headers_;
-    // Those retries, the mutations that need a later catalog, and the later ones that overlap either, in arrival order.
-    std::vector<Piece> deferred_mutations_;
     std::vector<RecordHeader> unrepaired_headers_;  // See RecoveredShard.
 
     Duration max_write_pause_;
-    Timer write_pause_;                 // Pending while writes are held.
-    std::deque<Piece> waiting_pieces_;  // For room in the log. Each router bounds its open pieces.
+    Timer write_pause_;              // Pending while writes are held.
+    AdmissionQueue waiting_pieces_;  // Each router bounds its open pieces.
     Timer admission_timer_;
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;

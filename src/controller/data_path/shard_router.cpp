@@ -11,10 +11,7 @@ constexpr Duration kMaxMutationAge = 50ms;
 constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
 // Sparse flows alone can keep a slow shard above kMaxMutationAge, and must not starve the backlogged ones.
 constexpr uint64_t kGuaranteedBacklogCost = 128 * kKiB;
-// Bounds the bitmap that a root keeps for retries.
-constexpr size_t kMaxMutationSpan = 4096;
 constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
-constexpr size_t kMaxPartialWriteCount = 4096;
 // Removing cancelled requests scans all flows, so with many flows several closed connections share one scan.
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
@@ -33,7 +30,7 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Req
       listener_(&listener),
       session_(runtime.random.generate_id()),
       mutations_{.is_mutation = true},
-      next_partial_write_token_(runtime.random.generate_id() / 2) {}
+      last_proof_number_(runtime.random.generate_id() / 2) {}
 
 void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     close_detector_.prefetch_region(request);
@@ -41,8 +38,17 @@ void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), now);
     // The writes that a barrier holds must not delay its release.
     if (is_control_operation(routed->io.operation)) return start_piece(routed, {});
-    if (!routed->applied_pieces.empty()) resume_partial_write(*routed);
-    scheduler_->add_request(*this, std::move(routed), now);
+    reorder_buffer_.add_request(std::move(routed), [this, now](std::shared_ptr<RoutedRequest>&& next) {
+        schedule_request(std::move(next), now);
+    });
+}
+
+void ShardRouter::schedule_request(std::shared_ptr<RoutedRequest>&& request, Instant now) {
+    if (is_writer_suspended(request->io)) {
+        SuspendedWriter& writer = suspended_writers_.at(get_writer_key(request->io));
+        if (writer.is_parked) return writer.parked_requests.push_back(std::move(request));
+    }
+    scheduler_->add_request(*this, std::move(request), now);
 }
 
 void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& connections) {
@@ -88,7 +94,7 @@ PieceId ShardRouter::get_piece_id(const Lane& lane, size_t position) const {
 }
 
 void ShardRouter::start_removal_timer() {
-    if (removal_timer_ || (closed_connections_.empty() && !has_unconfirmed_pieces_)) return;
+    if (removal_timer_ || (closed_connections_.empty() && !has_unconfirmed_pieces_ && !has_unparked_writers_)) return;
     removal_timer_.emplace(*executor_).start(kMaxRemovalDelay, [this] { remove_cancelled_requests(); });
 }
 
@@ -99,30 +105,19 @@ void ShardRouter::remove_cancelled_requests() {
             if (mutations_.pieces[position].needs_confirmation) confirm_piece(position);
         }
     }
+    park_suspended_writers();
     const auto connections = std::exchange(closed_connections_, {});
-    fail_waiting_pieces({.status = IoStatus::kCancelled}, [&connections](const RoutedRequest& request) {
+    if (connections.empty()) return;
+    fail_waiting_pieces(IoStatus::kCancelled, [&connections](const RoutedRequest& request) {
         return connections.contains(request.io.connection);
     });
 }
 
 void ShardRouter::refuse_revoked_requests(const Catalog& catalog, AccessCache& access) {
-    fail_waiting_pieces({.status = IoStatus::kNoVolume}, [&](const RoutedRequest& request) {
+    fail_waiting_pieces(IoStatus::kNoVolume, [&](const RoutedRequest& request) {
         return scheduler_->has_volume_limit(request.io.volume) && request.io.operation != IoOperation::kDropVolume &&
                !access.is_request_allowed(catalog, request.io);
     });
-}
-
-void ShardRouter::fail_waiting_pieces(const IoResult& result,
-                                      absl::FunctionRef<bool(const RoutedRequest&)> is_selected) {
-    for (const auto& request : scheduler_->remove_requests(*this, is_selected)) {
-        request->result = result;
-        while (request->has_waiting_pieces()) {
-            ++request->next_piece_index;
-            ++request->completed_count;
-            request->skip_applied_pieces();
-        }
-        if (request->completed_count == request->piece_count) complete_request(*request);
-    }
 }
 
 std::vector<RoutedRequest*> ShardRouter::leave_worker() {
@@ -134,6 +129,11 @@ std::vector<RoutedRequest*> ShardRouter::leave_worker() {
         if (request && added_requests.insert(request.get()).second) requests.push_back(request.get());
     };
     std::ranges::for_each(unscheduled_requests_, add_once);
+    reorder_buffer_.visit_requests(add_once);
+    for (const auto& [key, writer] : suspended_writers_) {
+        std::ranges::for_each(writer.parked_requests, add_once);
+        for (const auto& [number, piece] : writer.refused_pieces) add_once(piece.parent);
+    }
     for (Lane* lane : {&mutations_, &reads_}) {
         for (OpenPiece& piece : lane->pieces) {
             add_once(piece.parent);
@@ -154,6 +154,7 @@ void ShardRouter::join_worker(Executor& executor, RequestScheduler& scheduler, L
 
 bool ShardRouter::can_start_piece(const Flow& flow, const RoutedRequest& request) const {
     if (!closed_connections_.empty() && closed_connections_.contains(request.io.connection)) return false;
+    if (is_writer_suspended(request.io)) return false;
     const bool is_mutation = flow.key.is_mutation;
     const Lane& lane = is_mutation ? mutations_ : reads_;
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;
@@ -177,8 +178,7 @@ CloseMonitor::State ShardRouter::get_connection_state(const RoutedRequest& reque
 void ShardRouter::start_piece(std::shared_ptr<RoutedRequest> request, PieceCharge charge) {
     Lane& lane = is_mutation(request->io.operation) ? mutations_ : reads_;
     const uint32_t index = request->next_piece_index++;
-    request->skip_applied_pieces();
-    lane.pieces.push_back({std::move(request), charge, index});
+    lane.pieces.push_back({std::move(request), charge, lane.first_number + lane.pieces.size(), index});
     lane.charged_costs[static_cast<size_t>(charge.flow_class)] += charge.cost;
     if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1, /*is_known_open=*/true);
 }
@@ -200,12 +200,16 @@ void ShardRouter::send_piece(Lane& lane, size_t position, bool is_known_open) {
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
                 .is_backlogged = open_piece.charge.flow_class == FlowClass::kBacklogged,
+                .known_refusal_count = refusals_.get_known_count(),
                 .request = parent.io};
-    // A write with a client id needs a proof instead. A new owner knows nothing of the writes that earlier owners
-    // received after a close.
-    if (parent.io.close_monitor && parent.io.writer.host == parent.io.writer.exclusive_host && !parent.is_cancelled) {
-        piece.known_local_mutation_count =
-            is_known_open || is_connection_open(parent) ? local_mutation_count_ : Piece::kUnconfirmed;
+    if (parent.io.close_monitor && !parent.is_cancelled) {
+        // A new owner knows nothing of the writes that earlier owners received after a close. Against a close while it
+        // is forwarded, a write with a client id has its proof.
+        if (!is_known_open && !is_connection_open(parent)) {
+            piece.known_local_mutation_count = Piece::kUnconfirmed;
+        } else if (parent.io.writer.host == parent.io.writer.exclusive_host) {
+            piece.known_local_mutation_count = local_mutation_count_;
+        }
     }
     open_piece.needs_confirmation = false;
     IoRequest& request = piece.request;
@@ -226,6 +230,7 @@ void ShardRouter::set_owner(Epoch epoch) {
     if (epoch <= owner_epoch_) return;
     owner_epoch_ = epoch;
     local_mutation_count_ = 0;
+    refusals_ = {};
     close_detector_.invalidate_results();
     for (Lane* lane : {&mutations_, &reads_}) {
         for (size_t position = 0; position < lane->pieces.size(); ++position) {
@@ -252,39 +257,33 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     if (!piece.parent) return;
     lane.last_result_time = executor_->get_time();
     if (id.is_mutation) backpressure_ = result.backpressure;
-    const bool has_backlog = piece.charge.flow != nullptr && !piece.charge.flow->entries.empty();
     const bool is_backlogged = piece.charge.flow_class == FlowClass::kBacklogged;
     release_charge(lane, piece, result.status == IoStatus::kOk ? std::optional(lane.last_result_time) : std::nullopt);
-    for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
-
-    // The owner would refuse the association's whole backlog at the scheduler's rate, and the proven writes queue
-    // behind it. The refusal of a conditional write shows only that its expected_refusal_version can no longer match.
-    if (result.status == IoStatus::kNeedsProof && has_backlog) {
-        const IoRequest& refused = piece.parent->io;
-        const uint64_t outdated_version = refused.writer.expected_refusal_version;
-        fail_waiting_pieces(result, [&](const RoutedRequest& request) {
-            return is_mutation(request.io.operation) && request.io.volume == refused.volume &&
-                   request.io.writer.host == refused.writer.host &&
-                   request.io.writer.association == refused.writer.association &&
-                   (outdated_version == 0 ? request.io.writer.proof_id != result.proof_id
-                                          : request.io.writer.expected_refusal_version == outdated_version);
-        });
+    const WriterKey writer_key = get_writer_key(piece.parent->io);
+    const bool is_refused = id.is_mutation && result.status == IoStatus::kNeedsProof;
+    const bool affects_suspension = is_refused || piece.is_awaited;
+    if (piece.is_awaited) --suspended_writers_.at(writer_key).awaited_result_count;
+    if (is_refused) {
+        refusals_.record_refusal(result.refusal_number);
+        suspend_writer(piece, position, result.proof_id);
     }
-    // Otherwise each waiting flow would use a turn of the volume's limit for its refusal, before any proven write.
-    if (result.status == IoStatus::kNeedsProof) scheduler_->refund_piece(*piece.parent, piece.index);
+    for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
+    if (affects_suspension) advance_writer(writer_key);
+    if (is_resend_blocked_ && mutations_.pieces.size() < kMaxMutationSpan) advance_all_writers();
+    if (is_refused && !piece.parent->is_cancelled) return;
+    if (is_refused) result = {.status = IoStatus::kCancelled};
+
     merge_result(*piece.parent, piece.index, std::move(result));
     piece.parent->result.is_backlogged = is_backlogged;
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);
-    if (is_complete) complete_request(*piece.parent);
+    if (is_complete) piece.parent->complete();
 }
 
 void ShardRouter::merge_result(RoutedRequest& parent, uint32_t index, IoResult result) {
     if (result.status == IoStatus::kOk && parent.split_read) {
         parent.split_read->add_result(index, result);
-    } else if (result.status == IoStatus::kOk && parent.piece_count > 1) {
-        parent.applied_pieces[index] = true;
-    } else {
+    } else if (result.status != IoStatus::kOk || parent.piece_count == 1) {
         parent.result = std::move(result);
     }
 }
@@ -299,32 +298,6 @@ bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>
     parent->next_piece_index = parent->completed_count = 0;
     scheduler_->add_request(*this, parent, executor_->get_time());
     return true;
-}
-
-void ShardRouter::complete_request(RoutedRequest& request) {
-    if (request.result.status == IoStatus::kNeedsProof) {
-        request.result.stream = request.stream;
-        suspend_partial_write(request);
-    }
-    request.on_complete(std::move(request.result));
-}
-
-void ShardRouter::suspend_partial_write(RoutedRequest& request) {
-    if (std::ranges::count(request.applied_pieces, true) == 0) return;
-    // The oldest entries belong to associations that ended without a proof.
-    if (partial_writes_.size() >= kMaxPartialWriteCount) partial_writes_.erase(partial_writes_.begin());
-    const uint64_t token = next_partial_write_token_++;
-    partial_writes_[token] = {std::exchange(request.result.proof_id, token), std::move(request.applied_pieces)};
-}
-
-void ShardRouter::resume_partial_write(RoutedRequest& request) {
-    uint64_t& token = request.io.writer.proof_id;
-    if (auto entry = partial_writes_.extract(token)) {
-        token = entry.mapped().owner_token;
-        request.applied_pieces = std::move(entry.mapped().applied_pieces);
-        request.completed_count = std::ranges::count(request.applied_pieces, true);
-        request.skip_applied_pieces();
-    }
 }
 
 }  // namespace vdarray

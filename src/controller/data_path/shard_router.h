@@ -2,15 +2,20 @@
 //
 // It numbers the pieces that the scheduler starts, joins their results, and sends every open piece again to each new
 // owner. Requests for a local owner take the same path as forwarded ones.
+//
+// A piece that the owner refuses waits here without a number, because its host can take any time to provide a proof,
+// and the span of the open numbers is bounded.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <map>
 
 #include "controller/data_path/access_cache.h"
 #include "controller/data_path/close_detector.h"
+#include "controller/data_path/refusal_table.h"
+#include "controller/data_path/reorder_buffer.h"
 #include "controller/data_path/scheduler/request_scheduler.h"
 
 namespace vdarray {
@@ -34,6 +39,7 @@ public:
     void block_connection(ConnectionId connection);
     // Refuses the requests that a volume's limit delays, and that the owner would refuse under `catalog`.
     void refuse_revoked_requests(const Catalog& catalog, AccessCache& access);
+    void finish_proof(const ProofRequest& proof, bool is_proven);
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }
@@ -51,7 +57,7 @@ public:
     // The rest is for RequestScheduler.
     // Between 0 and 1, as of the owner's last result.
     double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
-    // If this returns false, a piece in that direction is open, or `request` is about to be removed.
+    // If this returns false, a piece in that direction is open, or `request` is suspended or about to be removed.
     bool can_start_piece(const Flow& flow, const RoutedRequest& request) const;
     // `request` must have a close monitor.
     CloseMonitor::State get_connection_state(const RoutedRequest& request, Instant now) const;
@@ -60,12 +66,17 @@ public:
     void start_piece(std::shared_ptr<RoutedRequest> request, PieceCharge charge);
 
 private:
+    // Bounds the bitmap that a root keeps for retries.
+    static constexpr size_t kMaxMutationSpan = 4096;
+
     struct OpenPiece {
         std::shared_ptr<RoutedRequest> parent;  // Null once answered.
         PieceCharge charge;
+        uint64_t first_number = 0;  // Its number before any refusal.
         uint32_t index = 0;
         bool was_sent = false;
         bool needs_confirmation = false;  // The owner has asked for one, and has no answer yet.
+        bool is_awaited = false;          // It counts in SuspendedWriter::awaited_result_count.
     };
     // Mutations and reads have separate lanes, so that reads continue while writes are stalled.
     struct Lane {
@@ -75,16 +86,27 @@ private:
         std::array<uint64_t, 2> charged_costs{};  // By FlowClass.
         Instant last_result_time;
     };
-    // A write that needs a proof after some of its pieces were applied. Those must not be applied again.
-    struct PartialWrite {
-        uint64_t owner_token = 0;
-        std::vector<bool> applied_pieces;
+    struct RefusedPiece {
+        std::shared_ptr<RoutedRequest> parent;
+        uint32_t index = 0;
+    };
+    // Exists from a refusal until the refused pieces have been sent again. No other piece of the writer starts
+    // meanwhile.
+    struct SuspendedWriter {
+        std::map<uint64_t, RefusedPiece> refused_pieces;  // By OpenPiece::first_number.
+        RequestScheduler::RequestList parked_requests;
+        size_t awaited_result_count = 0;
+        uint64_t token = 0;         // The last IoResult::proof_id other than 0.
+        uint64_t proof_number = 0;  // Of the running proof, or 0.
+        bool is_proven = true;      // `token` needs no further proof.
+        bool is_parked = false;     // Its waiting requests are in `parked_requests` instead of the scheduler.
     };
 
+    void schedule_request(std::shared_ptr<RoutedRequest>&& request, Instant now);
     void start_removal_timer();
     void remove_cancelled_requests();
-    // Completes the pieces of the selected requests that have not started.
-    void fail_waiting_pieces(const IoResult& result, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
+    // Completes the pieces of the selected requests that have not started, or have been refused.
+    void fail_waiting_pieces(IoStatus status, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
     void release_charge(Lane& lane, OpenPiece& piece, std::optional<Instant> success_time = std::nullopt);
     PieceId get_piece_id(const Lane& lane, size_t position) const;
     void send_piece(Lane& lane, size_t position, bool is_known_open);
@@ -93,9 +115,20 @@ private:
     void confirm_piece(size_t position);
     static void merge_result(RoutedRequest& parent, uint32_t index, IoResult result);
     bool try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent);
-    void complete_request(RoutedRequest& request);
-    void suspend_partial_write(RoutedRequest& request);
-    void resume_partial_write(RoutedRequest& request);
+
+    // The next ones, with finish_proof and fail_waiting_pieces, are in shard_router_refusals.cpp.
+    bool is_writer_suspended(const IoRequest& request) const {
+        return !suspended_writers_.empty() && is_mutation(request.operation) &&
+               suspended_writers_.contains(get_writer_key(request));
+    }
+    // `piece` has been refused with `token`, and was at `position` in `mutations_`.
+    void suspend_writer(const OpenPiece& piece, size_t position, uint64_t token);
+    // Requests the writer's proof or ends its suspension, if either is due.
+    void advance_writer(const WriterKey& key);
+    void advance_all_writers();
+    // Returns false if `mutations_` has no room for some.
+    bool try_resend_pieces(SuspendedWriter& writer);
+    void park_suspended_writers();
 
     Executor* executor_;
     ControllerIndex controller_;
@@ -114,8 +147,12 @@ private:
     absl::flat_hash_set<ConnectionId> closed_connections_;  // Their cancelled requests are still in the scheduler.
     std::optional<Timer> removal_timer_;                    // Exists while it is pending.
 
-    absl::btree_map<uint64_t, PartialWrite> partial_writes_;  // By the token given to the frontend.
-    uint64_t next_partial_write_token_;
+    ReorderBuffer reorder_buffer_;
+    RefusalCounter refusals_;
+    std::map<WriterKey, SuspendedWriter> suspended_writers_;
+    bool has_unparked_writers_ = false;  // `removal_timer_` then parks them.
+    bool is_resend_blocked_ = false;     // A writer waits for room in `mutations_`.
+    uint64_t last_proof_number_;
 };
 
 }  // namespace vdarray

@@ -27,6 +27,9 @@ public:
 
     void submit(IoRequest request, Callback<IoResult> on_complete) override;
     void cancel_requests(ShardId shard, ConnectionId connection) override;
+    void finish_proof(const ProofRequest& request, bool is_proven) override {
+        routers_.finish_proof(request, is_proven);
+    }
     Task<Result<CatalogSnapshot>> read_catalog() override;
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override;
     const CatalogSnapshot& get_cached_catalog() const override { return catalog_; }

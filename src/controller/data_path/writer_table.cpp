@@ -16,8 +16,7 @@ uint64_t generate_initial_token(Random& random) { return random.generate_id() / 
 
 }  // namespace
 
-WriterTable::WriterTable(Random& random)
-    : random_(random), initial_token_(generate_initial_token(random)), refusal_version_(initial_token_) {}
+WriterTable::WriterTable(Random& random) : random_(random), initial_token_(generate_initial_token(random)) {}
 
 uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer, Instant now) {
     if (writer.host == 0) return 0;
@@ -29,12 +28,10 @@ uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer,
     Entry& entry = entries_.try_emplace({volume, writer.host}, Entry{initial_token_}).first->second;
     const bool is_new_exclusive_writer = writer.exclusive_host != 0 && entry.association != writer.association;
     if (is_new_exclusive_writer) client_ids_[{volume, writer.exclusive_host}].insert(writer.host);
-    if (writer.expected_refusal_version != 0 && writer.expected_refusal_version != refusal_version_) return entry.token;
     const auto contender = std::ranges::find(entry.contenders, writer.association, &Contender::association);
     const bool is_reserved = std::any_of(entry.contenders.begin(), contender,
                                          [now](const Contender& older) { return older.reservation_deadline > now; });
     if (is_reserved || (entry.association != writer.association && writer.proof_id != entry.token)) {
-        ++refusal_version_;
         record_refusal(entry, writer, now);
         return entry.token;
     }

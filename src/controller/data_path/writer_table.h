@@ -9,7 +9,7 @@
 namespace vdarray {
 
 // A write from another association is admitted only with a token issued after it arrived, and only if no write of that
-// host to the volume was admitted since. The frontend presents the token once the host has proved that the association
+// host to the volume was admitted since. The router presents the token once the host has proved that the association
 // is alive. The host can abandon the association right after that, so every later write invalidates the token.
 //
 // An association whose token was invalidated gets a reservation, which refuses the host's other associations during its
@@ -20,7 +20,6 @@ public:
 
     // Returns 0 if the write may be appended now, and otherwise the token that it must present.
     uint64_t admit_write(VolumeId volume, const WriterIdentity& writer, Instant now);
-    uint64_t get_refusal_version() const { return refusal_version_; }
 
 private:
     // An association that was refused, and has not been admitted since.
@@ -43,7 +42,6 @@ private:
 
     Random& random_;
     uint64_t initial_token_;  // Of a new entry.
-    uint64_t refusal_version_;
     absl::flat_hash_map<std::pair<VolumeId, uint64_t>, Entry> entries_;
     // The values of WriterIdentity::host that have written or received a token, by volume and exclusive host.
     absl::flat_hash_map<std::pair<VolumeId, uint64_t>, absl::flat_hash_set<uint64_t>> client_ids_;

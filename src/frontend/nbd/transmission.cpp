@@ -301,7 +301,6 @@ private:
                        .close_monitor = is_mutation(rules_->operation) ? get_close_monitor() : nullptr},
                 .tag = header_.cookie,
                 .detail = header_.flags,
-                .must_await_overlaps = has_postponed_move_,
                 .measurement = std::move(measurement_)};
     }
 
@@ -351,7 +350,6 @@ private:
     void postpone_move() {
         if (!is_open()) return;
         is_leaving_ = false;
-        has_postponed_move_ = true;
         move_timer_.start(kMoveRetryInterval, [] {});
         resume_input();
     }
@@ -438,7 +436,6 @@ private:
     size_t structured_request_count_ = 0;  // The started requests whose reply is structured.
     size_t probe_count_ = 0;               // The bytes of the next reply that are already sent.
     Timer probe_timer_{get_pool().get_executor()};
-    bool has_postponed_move_ = false;  // Requests that cross between threads can be reordered if the shard moves again.
     Timer move_timer_{get_pool().get_executor()};
 
     // The request being received.

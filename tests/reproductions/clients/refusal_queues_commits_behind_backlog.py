@@ -4,11 +4,9 @@ Trigger: a volume is limited to 50 IOPS. One NBD connection with a generation ha
 then 150 rewrites of those pages, and sends one commit at a time. The volume's owner, which has no client, is killed.
 With --neighbor no node fails: another client sends its first write to another volume of the same shard.
 With --large there is no refusal: the connection sends one write of 128 KiB, which overlaps nothing.
-WriteSequencer lets no write pass 128 deferred ones, and submits none conditionally until each earlier one has finished.
 
 Expected (RD6, P5): no commit waits for 10 s. With --control the backlog is the same, without a trigger.
 """
-# expected-failure: non-strict
 # variants: --neighbor --large
 import random
 import sys

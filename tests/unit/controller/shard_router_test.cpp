@@ -4,65 +4,11 @@
 
 #include <random>
 
-#include "controller/data_path/confirmation_queue.h"
-#include "support/simulation.h"
-#include "support/test_data.h"
+#include "controller/data_path/local_mutation_counter.h"
+#include "shard_router_fixture.h"
 
 namespace vdarray {
 namespace {
-
-// Reports `has_peer_closed`, and delivers no event.
-struct SilentConnection final : Connection {
-    ReceiveState get_receive_state() const override {
-        ++query_count;
-        return {.has_peer_closed = has_peer_closed};
-    }
-    void start(ConnectionHandler& /*handler*/) override {}
-    void send_copy(ByteSpan /*bytes*/) override {}
-    void send_buffer(Buffer /*buffer*/) override {}
-    size_t get_queued_bytes() const override { return 0; }
-    void set_receive_paused(bool /*is_paused*/) override {}
-    void enable_output_gate() override {}
-    void close_after_send() override {}
-    Future<std::unique_ptr<DetachedConnection>> detach() override { std::abort(); }
-    Address get_local_address() const override { return {}; }
-    Address get_peer_address() const override { return {}; }
-
-    bool has_peer_closed = false;
-    mutable size_t query_count = 0;
-};
-
-class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
-protected:
-    void send_piece(Piece piece) override {
-        cancellation_count += piece.is_cancellation;
-        confirmation_count += piece.is_confirmation;
-        if (!piece.is_cancellation && !piece.is_confirmation) pieces.push_back(std::move(piece));
-    }
-
-    void submit(IoRequest request) {
-        router.submit(std::move(request), [this](IoResult result) { results.push_back(std::move(result)); });
-    }
-    static IoRequest make_write(VolumeId volume, uint64_t offset, uint64_t length) {
-        return {IoOperation::kWrite, 0, volume, offset, length, {}, make_random_buffer(length, offset)};
-    }
-    void answer_pieces_for(Duration duration, const IoResult& result = {}) {
-        for (; duration > 0s; duration -= 100ms) {
-            while (answered_piece_count < pieces.size())
-                router.complete_piece(PieceId(pieces[answered_piece_count++].id), result);
-            simulation.run_for(100ms);
-        }
-    }
-
-    Simulation simulation;
-    size_t answered_piece_count = 0;
-    size_t cancellation_count = 0;
-    size_t confirmation_count = 0;
-    std::vector<Piece> pieces;
-    std::vector<IoResult> results;
-    RequestScheduler scheduler{simulation.get_runtime().executor};
-    ShardRouter router{simulation.get_runtime(), 0, scheduler, *this};
-};
 
 TEST_F(ShardRouterTest, KeepsAnUnalignedWriteOfTheAtomicSizeInOnePiece) {
     router.set_owner(Epoch{1});
@@ -188,124 +134,6 @@ TEST_F(ShardRouterTest, ContinuesAPartlyStartedWriteOnAnotherWorker) {
         simulation.run_for(10ms);
     }
     EXPECT_EQ(results.at(0).status, IoStatus::kOk);
-}
-
-TEST_F(ShardRouterTest, DoesNotRepeatAppliedPiecesAfterAProof) {
-    router.set_owner(Epoch{1});
-    IoRequest write = make_write(1, 0, 3 * kMaxRecordPayload);
-    submit(write);
-    router.complete_piece(pieces[0].id, {});
-    router.complete_piece(pieces[1].id, {.status = IoStatus::kNeedsProof, .proof_id = 7});
-    router.complete_piece(pieces[2].id, {});
-    ASSERT_EQ(results.at(0).status, IoStatus::kNeedsProof);
-
-    write.writer.proof_id = results[0].proof_id;
-    submit(write);
-    ASSERT_EQ(pieces.size(), 4);
-    EXPECT_EQ(pieces[3].request.offset, kMaxRecordPayload);
-    EXPECT_EQ(pieces[3].request.writer.proof_id, 7);
-    router.complete_piece(pieces[3].id, {});
-    EXPECT_EQ(results.at(1).status, IoStatus::kOk);
-}
-
-TEST_F(ShardRouterTest, OneRefusalReturnsTheBacklogOfALimitedAssociation) {
-    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .bandwidth_limit = kMiB}}}});
-    router.set_owner(Epoch{1});
-    uint64_t offset = 0;
-    for (const uint64_t association : {10, 10, 11}) {
-        IoRequest write = make_write(1, offset += 2 * kMiB, kMiB);
-        write.writer = {.host = 1, .association = association};
-        submit(write);
-    }
-    ASSERT_EQ(pieces.size(), 1);
-    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
-    ASSERT_EQ(results.size(), 2);
-    for (const IoResult& result : results) EXPECT_EQ(result.proof_id, 7);
-}
-
-TEST_F(ShardRouterTest, OneRefusalReturnsAnUnlimitedBacklogExceptItsProvenWrites) {
-    router.set_owner(Epoch{1});
-    uint64_t offset = 0;
-    for (const uint64_t token : {0, 0, 0, 7}) {
-        IoRequest write = make_write(1, offset += 4 * kMiB, 2 * kMiB);
-        write.writer = {.host = 1, .association = 10, .proof_id = token};
-        submit(write);
-    }
-    for (size_t index = 0, count = pieces.size(); index < count; ++index)
-        router.complete_piece(PieceId(pieces[index].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
-    EXPECT_EQ(results.size(), 3);
-    simulation.run_for(10ms);
-    EXPECT_EQ(pieces.back().request.writer.proof_id, 7);
-}
-
-TEST_F(ShardRouterTest, RefusalOfAConditionalWriteReturnsOnlyTheBacklogWithItsCondition) {
-    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
-    router.set_owner(Epoch{1});
-    const std::vector<std::pair<uint64_t, uint64_t>> writers{{10, 5}, {10, 0}, {10, 5}, {10, 6}, {11, 5}, {10, 5}};
-    for (const auto& [association, version] : writers) {
-        IoRequest write = make_write(1, 0, 32 * kKiB);
-        write.writer = {.host = 1, .association = association, .expected_refusal_version = version};
-        submit(write);
-    }
-    ASSERT_EQ(pieces.size(), 1);
-    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
-    ASSERT_EQ(results.size(), 3);
-    for (const IoResult& result : results) EXPECT_EQ(result.proof_id, 7);
-    answer_pieces_for(1s);
-    ASSERT_EQ(pieces.size(), 4);
-    EXPECT_EQ(pieces[1].request.writer.expected_refusal_version, 0);
-    EXPECT_EQ(pieces[2].request.writer.expected_refusal_version, 6);
-    EXPECT_EQ(pieces[3].request.writer.association, 11);
-}
-
-TEST_F(ShardRouterTest, OnlyAcceptedWritesCountAgainstTheVolumeLimit) {
-    constexpr size_t kConnectionCount = 100;
-    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
-    router.set_owner(Epoch{1});
-    const auto submit_writes = [this](uint64_t proof_id) {
-        for (uint64_t connection = 1; connection <= kConnectionCount; ++connection) {
-            IoRequest write = make_write(1, connection * kMiB, 8 * kKiB);
-            write.connection = connection;
-            write.writer = {.host = 1, .association = connection, .proof_id = proof_id};
-            submit(write);
-        }
-    };
-    submit_writes(0);
-    while (answered_piece_count < pieces.size()) {
-        router.complete_piece(PieceId(pieces[answered_piece_count++].id),
-                              {.status = IoStatus::kNeedsProof, .proof_id = 7});
-        simulation.run_for(1ms);
-    }
-    ASSERT_EQ(results.size(), kConnectionCount);
-    submit_writes(7);
-    answer_pieces_for(1s);
-    EXPECT_GE(pieces.size(), kConnectionCount + 10);
-    EXPECT_LE(pieces.size(), kConnectionCount + 11);
-}
-
-TEST_F(ShardRouterTest, ResubmittedCommitPassesTheResubmittedBacklogOfItsConnection) {
-    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
-    router.set_owner(Epoch{1});
-    std::vector<IoRequest> writes;
-    for (uint64_t offset = kMiB; offset <= 100 * kMiB; offset += kMiB)
-        writes.push_back(make_write(1, offset, 8 * kKiB));
-    submit(make_write(1, 0, 8 * kKiB));
-    answer_pieces_for(1s);
-    writes.push_back(make_write(1, 4 * kKiB, 8 * kKiB));
-    for (IoRequest& write : writes) {
-        write.writer = {.host = 1, .association = 10};
-        submit(write);
-    }
-    router.complete_piece(PieceId(pieces.at(1).id), {.status = IoStatus::kNeedsProof, .proof_id = 7});
-    ASSERT_EQ(results.size(), 1 + writes.size());
-    std::ranges::rotate(writes, writes.begin() + 1);  // The started write completes after the waiting ones.
-    for (size_t index = 0; index < writes.size(); ++index) {
-        writes[index].stream = results[1 + index].stream;
-        submit(writes[index]);
-    }
-    EXPECT_EQ(scheduler.get_flow_count(), 2);
-    answer_pieces_for(500ms);
-    EXPECT_TRUE(std::ranges::any_of(pieces, [](const Piece& piece) { return piece.request.offset == 4 * kKiB; }));
 }
 
 TEST_F(ShardRouterTest, StopsTheStartedAnonymousWriteOfAClosedConnection) {
@@ -518,12 +346,12 @@ TEST_F(ShardRouterTest, ANewOwnerHoldsARetryWhoseConnectionHasAnUndeliveredClose
     router.set_owner(Epoch{1});
     submit(write);
     router.set_owner(Epoch{2});
-    EXPECT_EQ(ConfirmationQueue().add_mutation(pieces.at(1)), ConfirmationQueue::Decision::kPass);
+    EXPECT_FALSE(LocalMutationCounter().record_arrival(pieces.at(1)));
     connection.has_peer_closed = true;
     simulation.run_for(1s);
     for (const Epoch epoch : {Epoch{3}, Epoch{uint64_t{1} << 32}}) {  // One of each controller.
         router.set_owner(epoch);
-        EXPECT_EQ(ConfirmationQueue().add_mutation(pieces.back()), ConfirmationQueue::Decision::kHoldForConfirmation);
+        EXPECT_TRUE(LocalMutationCounter().record_arrival(pieces.back()));
     }
 }
 

@@ -194,21 +194,6 @@ TEST_F(NbdTransmissionTest, ASlowRequestPostponesTheChangeOfWorkerAndHoldsNoLate
     EXPECT_EQ(array.request_counts[0], 1);
 }
 
-TEST_F(NbdTransmissionTest, AfterAPostponedChangeOfWorkerOverlappingWritesAreSubmittedInTurn) {
-    TestClient& client = open_client();
-    array.is_pausing_requests = true;
-    client.send_request(Command::kWrite, 0, kBlockSize, block);
-    simulation.run_for(10ms);
-    array.home_worker_offset = 1;
-    client.send_request(Command::kTrim, kMiB, kBlockSize);
-    client.send_request(Command::kWrite, kMiB, kBlockSize, block);
-    simulation.run_for(2s);
-    EXPECT_EQ(array.paused_submissions.size(), 2);
-    array.resume_requests();
-    for (int index = 0; index < 3; ++index) EXPECT_EQ(client.receive_error(), Error::kNone);
-    EXPECT_EQ(read_volume(kMiB, kBlockSize), block);
-}
-
 TEST_F(NbdTransmissionTest, AWriteStartsAfterAProbeOnceMemoryIsFree) {
     for (int index = 0; index < 4; ++index) open_client().send_request(Command::kWrite, 0, kMaxTransferSize);
     TestClient& client = open_client();

@@ -1,3 +1,4 @@
+#include "controller/data_path/access_cache.h"
 #include "unit/frontend/nvme_fixture.h"
 
 namespace vdarray::nvme {
@@ -90,7 +91,7 @@ TEST_F(NvmeIoTest, RevokedVolumeIsRefused) {
     EXPECT_EQ(queue.execute_command(make_write_command(), block).status, kInvalidNamespace);
 }
 
-TEST_F(NvmeIoTest, RevokedOverlappingRangesAreRefusedInOrderWithoutRecursion) {
+TEST_F(NvmeIoTest, RevokedOverlappingRangesAreRefusedInOrder) {
     constexpr uint16_t kCommandCount = 31;
     TestQueue& queue = add_io_queue(association);
     const std::vector<DatasetRange> ranges(256, {0, 1, 0});
@@ -106,11 +107,14 @@ TEST_F(NvmeIoTest, RevokedOverlappingRangesAreRefusedInOrderWithoutRecursion) {
     simulation.run_for(100ms);
     publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].granted_volumes.clear(); });
     simulation.run_for(100ms);
+    ASSERT_EQ(array.paused_submissions.size(), kCommandCount * ranges.size());
+    for (const FakeArray::Submission& submission : array.paused_submissions)
+        ASSERT_FALSE(AccessCache().is_request_allowed(array.get_catalog(), submission.request));
+    array.injected_status = IoStatus::kNoVolume;
     array.resume_requests();
-    // The result of the one submitted range is reported last. A recursion would reverse the order of the others.
-    for (uint16_t index = 1; index <= kCommandCount; ++index) {
+    for (uint16_t index = 0; index < kCommandCount; ++index) {
         const Completion completion = load_object<ResponsePdu>(queue.receive_pdu()).completion;
-        EXPECT_EQ(completion.command_id, index % kCommandCount);
+        EXPECT_EQ(completion.command_id, index);
         EXPECT_NE(completion.status, 0);
     }
 }
@@ -361,24 +365,6 @@ TEST_F(NvmeIoTest, IdleQueuesThatSpreadTheirMemoryOverVolumesAreDisconnected) {
     }
     simulation.run_for(11s);
     EXPECT_TRUE(std::ranges::any_of(idle_queues, [](TestQueue* queue) { return queue->stream.wait_for_close(1ms); }));
-}
-
-TEST_F(NvmeIoTest, WriteDoesNotPassAnOverlappingOneThatAwaitsItsProof) {
-    array.is_requiring_proofs = true;
-    TestQueue& queue = add_io_queue(association);
-    association.admin.send_event_request();
-    queue.send_command(make_write_command(), block);
-    association.admin.receive_result();
-    array.is_requiring_proofs = false;
-    queue.send_command(make_write_command(0, 2 * kBlockSize), Bytes(2 * kBlockSize, 2));
-    queue.send_command(make_write_command(kBlockSize), Bytes(kBlockSize, 3));
-    queue.send_command(make_write_command(2 * kBlockSize), block);
-    simulation.run_for(10ms);
-    EXPECT_EQ(read_volume(2 * kBlockSize, kBlockSize), block);
-    association.admin.send_event_request();
-    for (int index = 0; index < 4; ++index) EXPECT_EQ(queue.receive_result().status, kSuccess);
-    EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize, 2));
-    EXPECT_EQ(read_volume(kBlockSize, kBlockSize), Bytes(kBlockSize, 3));
 }
 
 }  // namespace

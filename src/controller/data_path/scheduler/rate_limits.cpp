@@ -118,17 +118,6 @@ void RateLimits::charge_piece(Kind kind, TokenBucket& bucket, Flow& flow) {
     flow.passed_limit_count = kind == Kind::kAdministrator ? 2 : 1;
 }
 
-void RateLimits::refund_piece(const RoutedRequest& request, uint32_t piece_index) {
-    const auto entry = buckets_.find({request.io.volume, Kind::kAdministrator});
-    if (entry == buckets_.end()) return;
-    TokenBucket& bucket = entry->second;
-    const Duration duration = compute_volume_limit_duration(request, piece_index);
-    const Duration repayment = std::min(bucket.debt, duration);
-    bucket.debt -= repayment;
-    bucket.next_admission_time -= duration - repayment;
-    if (!bucket.flows.empty()) start_timer(Kind::kAdministrator, bucket);
-}
-
 Duration RateLimits::compute_piece_duration(Kind kind, const Flow& flow) const {
     const RoutedRequest& request = flow.get_next_request();
     if (kind != Kind::kAdministrator) {

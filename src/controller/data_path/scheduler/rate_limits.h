@@ -19,8 +19,6 @@ public:
     // Charges the next piece of `flow`, once. If a limit delays it, keeps the flow and returns false. The flows that
     // wait for one limit take turns by piece.
     bool try_to_admit(Flow& flow);
-    // Returns the charge of a refused piece to the administrator's limit. Flows are released in a timer callback.
-    void refund_piece(const RoutedRequest& request, uint32_t piece_index);
     bool is_limited(const Flow& flow) const;
     bool has_volume_limit(VolumeId volume) const { return !volume_limits_.empty() && volume_limits_.contains(volume); }
     // Lets the requests of `volume` that have an IoRequest::limit_deadline pass the administrator's limit, up to

@@ -80,9 +80,9 @@ void RequestScheduler::set_volume_limits(const Catalog& catalog) {
 
 Flow& RequestScheduler::assign_flow(ShardRouter& router, RoutedRequest& request) {
     const IoRequest& io = request.io;
-    // A resubmitted write overlaps its first submission, so the detector would classify each one as a new log.
-    StreamDetector::Stream stream = io.stream ? *io.stream : streams_.classify_request(io);
-    request.stream = stream;
+    // A write that is added again overlaps itself, so the detector would classify it as a new log.
+    if (!request.stream) request.stream = streams_.classify_request(io);
+    StreamDetector::Stream stream = *request.stream;
     if (stream.id == 0 && request.piece_count > 1) stream.id = kLargeRequestStream;
     if (io.operation == IoOperation::kZeroRange) stream.id = kZeroRangeStream;
     // An NVMe host chooses a queue by CPU, so one checkpoint can use all queues of its association.
@@ -139,7 +139,8 @@ void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRe
         activate_flow(flow);
         dispatch_flows(get_direction(flow));
     }
-    if (flow.key.is_mutation && entry.request->has_waiting_pieces()) waiting_mutations_.add_mutation(entry);
+    if (flow.key.is_mutation && entry.request->has_waiting_pieces())
+        waiting_mutations_.add_mutation(entry.request->io, entry.arrival_number);
     if (!io.limit_deadline || !limits_.has_volume_limit(io.volume)) return;
     start_deadline_timer();
     if (*io.limit_deadline <= executor_.get_time()) limits_.exempt_requests(io.volume, entry.arrival_number);
@@ -163,7 +164,7 @@ void RequestScheduler::exempt_overdue_requests() {
                 start_deadline_timer();
             } else {
                 const bool has_overlap =
-                    key.is_mutation && waiting_mutations_.find_earlier_overlap({request, arrival_number});
+                    key.is_mutation && waiting_mutations_.find_earlier_overlap(request->io, arrival_number);
                 uint64_t& last_number = last_overdue_numbers[{key.volume, has_overlap}];
                 last_number = std::max(last_number, arrival_number);
             }
@@ -181,7 +182,7 @@ RequestScheduler::RequestList RequestScheduler::remove_requests(
         const size_t removed_count = flow.entries.remove_if([&, &flow = flow](const Flow::Entry& entry) {
             if (!should_remove(*entry.request)) return false;
             flow.waiting_cost -= entry.request->compute_waiting_cost();
-            if (flow.key.is_mutation) waiting_mutations_.remove_mutation(entry);
+            if (flow.key.is_mutation) waiting_mutations_.remove_mutation(entry.request->io, entry.arrival_number);
             entries.push_back(entry);
             return true;
         });
@@ -368,7 +369,9 @@ bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
         block_flow(flow);
         return false;
     }
-    if (const auto arrival_number = is_mutation ? waiting_mutations_.find_earlier_overlap(entry) : std::nullopt) {
+    if (const auto arrival_number =
+            is_mutation ? waiting_mutations_.find_earlier_overlap(entry.request->io, entry.arrival_number)
+                        : std::nullopt) {
         overlapping_flows_.emplace(*arrival_number, &flow);
         return false;
     }
@@ -377,7 +380,7 @@ bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
     flow.router->start_piece(entry.request, charge_piece(flow, flow.get_next_cost()));
     if (entry.request->has_waiting_pieces()) return true;
     if (is_mutation) {
-        waiting_mutations_.remove_mutation(entry);
+        waiting_mutations_.remove_mutation(entry.request->io, entry.arrival_number);
         resume_overlapping_flows(entry.arrival_number);
     }
     flow.entries.pop_front();

@@ -12,11 +12,11 @@
 
 #include <deque>
 
+#include "controller/data_path/range_index.h"
 #include "controller/data_path/scheduler/congestion_window.h"
 #include "controller/data_path/scheduler/rate_limits.h"
 #include "controller/data_path/scheduler/stream_detector.h"
 #include "controller/data_path/scheduler/surge_detector.h"
-#include "controller/data_path/scheduler/waiting_mutations.h"
 
 namespace vdarray {
 
@@ -37,7 +37,6 @@ public:
     RequestList remove_requests(const ShardRouter& router, absl::FunctionRef<bool(const RoutedRequest&)> should_remove);
     // Call resume_flows afterwards.
     void release_charge(const PieceCharge& charge, bool should_record_latency, Instant now);
-    void refund_piece(const RoutedRequest& request, uint32_t index) { limits_.refund_piece(request, index); }
     // The router may have room again. Pieces start in a deferred callback.
     void resume_flows(const ShardRouter& router, bool is_mutation);
 
@@ -98,7 +97,7 @@ private:
     // These wait for an earlier mutation to start. By its arrival number.
     absl::btree_multimap<uint64_t, Flow*> overlapping_flows_;
     RateLimits limits_;
-    WaitingMutations waiting_mutations_;
+    RangeIndex waiting_mutations_;  // Overlapping ones start in arrival order, even if they are in different flows.
     SurgeDetector surges_;
     uint64_t next_arrival_number_ = 0;
     Instant read_arrival_time_;  // Of the last read that found no queue.

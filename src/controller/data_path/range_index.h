@@ -1,0 +1,30 @@
+// The ranges of waiting mutations, so that overlapping ones keep their arrival order while others pass them.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "controller/volume_service.h"
+
+namespace vdarray {
+
+class RangeIndex {
+public:
+    bool has_mutations(VolumeId volume) const { return !ranges_.empty() && ranges_.contains(volume); }
+    void add_mutation(const IoRequest& request, uint64_t arrival_number);
+    // Ignores a mutation that was not added.
+    void remove_mutation(const IoRequest& request, uint64_t arrival_number);
+    // Returns the arrival number of a mutation that overlaps `request`, if one is below `request_number`.
+    std::optional<uint64_t> find_earlier_overlap(const IoRequest& request, uint64_t request_number) const;
+
+private:
+    // The size class, the offset, the end offset and the arrival number. A range of class N is at most
+    // kSectorSize << N long.
+    using Key = std::tuple<unsigned, uint64_t, uint64_t, uint64_t>;
+
+    static Key make_key(const IoRequest& request, uint64_t arrival_number);
+
+    absl::flat_hash_map<VolumeId, absl::btree_set<Key>> ranges_;
+};
+
+}  // namespace vdarray
