@@ -83,6 +83,25 @@ TEST(BalanceTest, MultipathLoadChangesControllerAndFaultsDuringTheMoveAreHarmles
     check_moves(configure_multipath_balancing, have_different_owners);
 }
 
+TEST(BalanceTest, TakeoverKeepsBusyShardsOnSeparateWorkers) {
+    const auto schedule = [](Scenario& scenario) {
+        run_until_moved(scenario, have_different_workers, 10s);
+        scenario.context.wait_for(2s);
+        scenario.injector.crash_controller(0, CrashMode::kKill);
+        std::vector<ShardStatus> shards;
+        scenario.expect_within("takeover", 5s, [&] {
+            shards = scenario.get_status(1).value().shards;
+            return shards[0].owner == 1 && shards[4].owner == 1 ? "" : "controller 1 does not own shards 0 and 4";
+        });
+        EXPECT_TRUE(have_different_workers(shards[0], shards[4]));
+    };
+    const auto configure = [](Tunables& tunables) {
+        configure_balancing(tunables);
+        tunables.network.latency = tunables.disk_latency = {.minimum = 10us, .maximum = 50us};
+    };
+    EXPECT_EQ(run_seed(1, {schedule, configure}).violation, std::nullopt);
+}
+
 // A move would restart the hold, which here waits for the upload of its manifest.
 void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated) {
     const auto schedule = [&](Scenario& scenario) {

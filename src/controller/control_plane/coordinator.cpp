@@ -355,6 +355,7 @@ Task<> Coordinator::run_balancing() {
         if (state_.view == Epoch{}) continue;
         placement_.balance_workers(collector_.get_local_shards(), *catalog_.get_snapshot());
         const std::optional<ControllerReport>& peer_report = collector_.get_peer_report();
+        if (peer_report) placement_.follow_peer_homes(peer_report->shards);
         if (!leadership_ || !peer_report) continue;
         std::vector<ShardStatus> shards = collector_.get_local_shards();
         shards.insert(shards.end(), peer_report->shards.begin(), peer_report->shards.end());

@@ -62,6 +62,18 @@ void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses, c
     }
 }
 
+void ShardPlacement::follow_peer_homes(const std::vector<ShardStatus>& peer_statuses) {
+    if (moves_.get_task_count() > 0) return;
+    for (const ShardStatus& status : peer_statuses) {
+        if (status.shard >= shards_.size() || status.worker >= context_.workers.size()) continue;
+        Shard& state = shards_[status.shard];
+        const Instant now = moves_.get_executor().get_time();
+        if (!status.is_settled() || state.home == status.worker || now < state.next_follow_time) continue;
+        state.next_follow_time = now + LoadBalancer::kWorkerMoveInterval;
+        moves_.spawn(move_remote_shard(status.shard, status.worker));
+    }
+}
+
 bool ShardPlacement::follow_moved_log(ShardId shard, const Topology& topology) {
     Shard& state = shards_[shard];
     const size_t count = topology.get_drive_group_count();
@@ -108,10 +120,27 @@ Task<> ShardPlacement::move_shard(ShardId shard, size_t target_index, size_t dri
         source.transfer_shard(shard, target);
         return Unit{};
     });
-    state.is_in_transit = false;
-    state.home = target_index;
     state.drive_group_count = drive_group_count;
-    workers_.post_to_all([shard, target_index](Worker& worker) { worker.set_home(shard, target_index); });
+    finish_move(shard, target_index);
+}
+
+Task<> ShardPlacement::move_remote_shard(ShardId shard, size_t target_index) {
+    Shard& state = shards_[shard];
+    if (state.view) co_return;
+    Worker& source = *context_.workers[state.home];
+    Worker& target = *context_.workers[target_index];
+    state.is_in_transit = true;
+    const bool has_moved = co_await run_task_on(
+        source.get_tasks(), [&source, &target, shard] { return source.transfer_remote_shard(shard, target); });
+    if (!has_moved) state.next_follow_time += LoadBalancer::kMoveInterval;
+    finish_move(shard, has_moved ? target_index : state.home);
+}
+
+void ShardPlacement::finish_move(ShardId shard, size_t home) {
+    Shard& state = shards_[shard];
+    state.is_in_transit = false;
+    state.home = home;
+    workers_.post_to_all([shard, home](Worker& worker) { worker.set_home(shard, home); });
     if (state.view) post_acquisition(shard);
     arrived_.notify_all();
 }

@@ -22,6 +22,9 @@ public:
     // Starts moves that follow moved logs, or that even out the load of the workers.
     // `statuses` are those of this controller's shards.
     void balance_workers(const std::vector<ShardStatus>& statuses, const Catalog& catalog);
+    // Gives the peer's shards the same homes as there. Forwarded requests then cross no threads, and the load is even
+    // at once after a takeover.
+    void follow_peer_homes(const std::vector<ShardStatus>& peer_statuses);
 
 private:
     struct Shard {
@@ -30,10 +33,13 @@ private:
         bool is_in_transit = false;
         size_t log_drive_group = 0;
         size_t drive_group_count = 0;  // The one for which `home` was chosen.
+        Instant next_follow_time;
     };
 
     bool can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const;
     Task<> move_shard(ShardId shard, size_t target, size_t drive_group_count);
+    Task<> move_remote_shard(ShardId shard, size_t target);
+    void finish_move(ShardId shard, size_t home);
     // Returns true if it has started a move.
     bool follow_moved_log(ShardId shard, const Topology& topology);
     void post_acquisition(ShardId shard) const;

@@ -147,12 +147,20 @@ void ShardRouter::join_worker(Executor& executor, RequestScheduler& scheduler, L
     executor_ = &executor;
     scheduler_ = &scheduler;
     listener_ = &listener;
+    is_draining_ = false;
     start_removal_timer();
     for (auto& request : std::exchange(unscheduled_requests_, {}))
         scheduler.add_request(*this, std::move(request), executor.get_time());
 }
 
+void ShardRouter::set_draining(bool is_draining) {
+    is_draining_ = is_draining;
+    if (is_draining) return;
+    for (const bool is_mutation : {false, true}) scheduler_->resume_flows(*this, is_mutation);
+}
+
 bool ShardRouter::can_start_piece(const Flow& flow, const RoutedRequest& request) const {
+    if (is_draining_) return false;
     if (!closed_connections_.empty() && closed_connections_.contains(request.io.connection)) return false;
     if (is_writer_suspended(request.io)) return false;
     const bool is_mutation = flow.key.is_mutation;

@@ -49,6 +49,9 @@ public:
     // Call before the owner on this worker can order the marker of a restore point.
     void record_marker_request() { close_detector_.invalidate_results(); }
 
+    // While it drains, the scheduler starts no piece. join_worker also ends that.
+    void set_draining(bool is_draining);
+    bool has_open_pieces() const { return !mutations_.pieces.empty() || !reads_.pieces.empty(); }
     // Removes the router's requests from the scheduler, and returns all that are unanswered. The router may then be
     // destroyed, or passed to another thread, which calls join_worker.
     std::vector<RoutedRequest*> leave_worker();
@@ -57,7 +60,8 @@ public:
     // The rest is for RequestScheduler.
     // Between 0 and 1, as of the owner's last result.
     double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
-    // If this returns false, a piece in that direction is open, or `request` is suspended or about to be removed.
+    // If this returns false, a piece in that direction is open, the router drains, or `request` is suspended or about
+    // to be removed.
     bool can_start_piece(const Flow& flow, const RoutedRequest& request) const;
     // `request` must have a close monitor.
     CloseMonitor::State get_connection_state(const RoutedRequest& request, Instant now) const;
@@ -153,6 +157,7 @@ private:
     bool has_unparked_writers_ = false;  // `removal_timer_` then parks them.
     bool is_resend_blocked_ = false;     // A writer waits for room in `mutations_`.
     uint64_t last_proof_number_;
+    bool is_draining_ = false;
 };
 
 }  // namespace vdarray

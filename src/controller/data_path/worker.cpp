@@ -52,6 +52,20 @@ void Worker::transfer_shard(ShardId shard, Worker& target) {
     routers_.transfer_router(shard, target.routers_);
 }
 
+// Each worker has its own link to the peer, so later pieces could overtake open ones.
+Task<bool> Worker::transfer_remote_shard(ShardId shard, Worker& target) {
+    constexpr Duration kDrainTimeout = 5ms;
+    const Instant deadline = runtime_.executor.get_time() + kDrainTimeout;
+    while (routers_.get_router(shard).has_open_pieces()) {
+        const bool has_timed_out = runtime_.executor.get_time() >= deadline;
+        routers_.get_router(shard).set_draining(!has_timed_out);
+        if (has_timed_out) co_return false;
+        co_await sleep_for(100us);
+    }
+    transfer_shard(shard, target);
+    co_return true;
+}
+
 void Worker::on_view_superseded(Epoch view) {
     context_.control_tasks.get_executor().post(
         [&context = context_, view] { context.control_plane->on_view_superseded(view); });

@@ -57,6 +57,8 @@ public:
     WorkerReport take_report();
     // Closes the shard, and makes `target` its home. The router continues there, with its open requests.
     void transfer_shard(ShardId shard, Worker& target);
+    // The same for a shard of the other controller. Returns false if its open pieces are not answered in time.
+    Task<bool> transfer_remote_shard(ShardId shard, Worker& target);
     void set_home(ShardId shard, size_t worker_index) { routers_.set_home(shard, worker_index); }
 
 private:
