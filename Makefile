@@ -23,7 +23,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 .NOTPARALLEL:
 .PHONY: build run bench simulate package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
 	test-fuzz fuzz format docs clean benchmark-test ledger-test installation-test check-promises test-reproductions \
-	test-arrays
+	test-arrays next-release formats
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -52,14 +52,17 @@ test-release: test-packages
 	$(call build_preset,release,all)
 	$(CTEST) build/release
 
-test-arrays: test-packages build $(RELEASE_0_1_BINARY)
+test-arrays: test-packages next-release $(RELEASE_0_1_BINARY)
 	$(PYTEST) tests/cluster tests/promises tests/reproductions $(PYTEST_ARGS)
 
-test-cluster: test-packages build
+test-cluster: test-packages next-release
 	$(PYTEST) $(PYTEST_ARGS)
 
 test-reproductions: test-packages build $(RELEASE_0_1_BINARY)
 	$(PYTEST) tests/reproductions $(PYTEST_ARGS)
+
+next-release: build
+	$(call build_preset,release,vdarray_next)
 
 # The upgrade tests start from release 0.1.0, which is built from the repository's history.
 $(RELEASE_0_1_DIRECTORY)/$(VDARRAY):
@@ -122,6 +125,10 @@ format:
 docs: build
 	sed -i '/^## Array-wide keys/,$$d' docs/configuration.md
 	$(VDARRAY) config keys | sed '$$d' >>docs/configuration.md
+
+# Records the stored and wire formats of an unreleased feature version. See docs/formats/changes.md.
+formats:
+	$(PYTHON) scripts/check_formats.py --update $(FORMATS_ARGS)
 
 clean:
 	if [ -e $(DEMO_DIRECTORY)/cluster.json ]; then $(VDARRAY) cluster down --directory $(DEMO_DIRECTORY); fi

@@ -42,6 +42,7 @@ if(VDARRAY_SANITIZERS MATCHES "fuzzer")
 endif()
 
 add_subdirectory(simulation)
+add_subdirectory(next_release)
 
 add_test(NAME model COMMAND ${PROJECT_SOURCE_DIR}/model/check.py)
 set_tests_properties(model PROPERTIES PROCESSORS 8 COST 1000)

@@ -26,6 +26,7 @@
 #include "admin/status_report.h"
 #include "admin/token_api.h"
 #include "admin/traffic_api.h"
+#include "admin/upgrade.h"
 #include "admin/volume_api.h"
 #include "common/config_file.h"
 #include "io/system_random.h"
@@ -158,6 +159,14 @@ public:
         const Result<size_t> added_count = controller_.expand_array(*drives);
         RETURN_IF_ERROR(added_count.status());
         return Json{{"added_drive_count", *added_count}, {"drive_count", drives->size()}};
+    }
+
+    Result<Json> finalize_upgrade(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_base_version(controller_, request));
+        const Result<FeatureVersion> version =
+            controller_.call([&](ControllerNode& node) { return vdarray::finalize_upgrade(node, request.is_forced); });
+        RETURN_IF_ERROR(version.status());
+        return Json{{"feature_version", *version}};
     }
 
     template <bool IsDraining>
@@ -346,6 +355,7 @@ constexpr Route kRoutes[] = {
     {HttpMethod::kPost, "/v1/holds", Precondition::kNone, &ControllerApi::add_hold},
     {HttpMethod::kDelete, "/v1/holds/{name}", Precondition::kBaseVersion, &ControllerApi::release_hold},
     {HttpMethod::kPost, "/v1/array/expand", Precondition::kBaseVersion, &ControllerApi::expand_array},
+    {HttpMethod::kPost, "/v1/array/upgrade/finalize", Precondition::kBaseVersion, &ControllerApi::finalize_upgrade},
 };
 
 // The failover of a database needs the changes of hosts and grants.

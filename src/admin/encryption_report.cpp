@@ -45,6 +45,12 @@ std::vector<std::string> list_plaintext_holds(const Catalog& catalog) {
     return names;
 }
 
+bool is_key_missing(const ArrayStatus& status, size_t controller) {
+    const std::optional<KeyFileStatus>& file = status.controllers[controller].key_file;
+    return file && status.catalog && status.catalog->encryption.is_enabled() &&
+           std::ranges::count(file->key_ids, status.catalog->encryption.key_id) == 0;
+}
+
 Json describe_encryption(const Config& config, const ArrayStatus& status, const Catalog& catalog) {
     if (catalog.array_id == 0) return nullptr;
     const EncryptionState& state = catalog.encryption;

@@ -11,5 +11,7 @@ uint64_t count_plaintext_bytes(const Config& config, const ArrayStatus& status, 
 std::vector<std::string> list_plaintext_holds(const Catalog& catalog);
 // Null until the catalog has been read.
 Json describe_encryption(const Config& config, const ArrayStatus& status, const Catalog& catalog);
+// True if the key file of a running controller lacks the key that it would need in order to restart.
+bool is_key_missing(const ArrayStatus& status, size_t controller);
 
 }  // namespace vdarray

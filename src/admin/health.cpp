@@ -33,6 +33,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_spares(assessment);
     check_restore(assessment);
     check_encryption(assessment);
+    check_upgrade(assessment);
     check_capacity(assessment);
     check_catalog_capacity(assessment);
     check_shards(assessment);

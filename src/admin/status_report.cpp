@@ -10,6 +10,7 @@
 #include "admin/spare_plan.h"
 #include "admin/stall_estimate.h"
 #include "admin/traffic_report.h"
+#include "admin/upgrade.h"
 #include "common/units.h"
 #include "controller/pool_status.h"
 #include "frontend/nvme/host_setup.h"
@@ -39,6 +40,8 @@ Json describe_controller(const Config& config, const ArrayStatus& status, Contro
     }
     return {{"name", node.name},
             {"state", get_name(status.controllers[index].state)},
+            {"version", describe_release(status.controllers[index].release)},
+            {"is_key_missing", is_key_missing(status, index)},
             {"is_leader", status.controllers[index].is_leader},
             {"shard_count", std::ranges::count(status.shards, index, &ShardStatus::owner)},
             {"unflushed_bytes", sum_unflushed_bytes(status, index)},
@@ -80,6 +83,7 @@ Json describe_drive(const Config& config, size_t index, const ArrayStatus& statu
         {"replacement_obstacle", health.replacement_obstacle},
         {"log_id", fmt::format("{:016x}", drive.report.member.log_id)},
         {"device_id", fmt::format("{:016x}", get_device_id(status, index))},
+        {"version", describe_release(drive.release)},
         {"uptime_seconds", convert_to_seconds(drive.report.uptime)},
         {"log_used_bytes", drive.report.log_used_bytes},
         {"log_capacity_bytes", drive.report.log_capacity_bytes},
@@ -99,6 +103,7 @@ Json describe_spares(const Config& config, const ArrayStatus& status) {
     for (const SpareStatus& spare : status.spares) {
         spares.push_back({{"name", spare.node.name},
                           {"state", kStateNames.at(static_cast<size_t>(spare.state))},
+                          {"version", describe_release(spare.release)},
                           {"problem", spare.problem},
                           {"admin_url", get_admin_url(config, spare.node)}});
     }
@@ -201,7 +206,9 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"health", get_name(report.health)},
         {"array_name", config.array.name},
         {"array_id", fmt::format("{:016x}", catalog.array_id)},
-        {"version", VDARRAY_VERSION},
+        {"version", get_program_release().version},
+        {"upgrade", describe_upgrade(config, status)},
+        {"has_catalog", catalog.array_id != 0},
         {"catalog_version", status.catalog ? status.catalog->version : 0},
         {"reported_by", config.controllers[reporter].name},
         {"is_serving", is_serving(status.controllers[reporter].state)},

@@ -1,6 +1,7 @@
 #include "cli/api_command.h"
 
 #include "common/names.h"
+#include "local/wait.h"
 
 namespace vdarray {
 
@@ -31,6 +32,21 @@ void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminCl
         if (result.ok() && !*is_json) print_result(*result);
         return result.status();
     });
+}
+
+Result<Json> get_settled_status(const AdminClient& client) {
+    constexpr Duration kTimeout = 6s;
+    Result<Json> status;
+    const auto is_settled = [&] {
+        status = client.get_status();
+        const auto has_owner = [](const Json& shard) { return !shard.at("owner").is_null(); };
+        const auto is_reconciling = [](const Json& drive) { return drive.at("activity") == "reconciling"; };
+        return !status.ok() || status->at("health") == "stalled" ||
+               (std::ranges::all_of(status->at("shards"), has_owner) &&
+                std::ranges::none_of(status->at("drives"), is_reconciling));
+    };
+    wait_until(is_settled, kTimeout, 50ms);
+    return status;
 }
 
 std::shared_ptr<std::string> add_volume_group_option(CLI::App& command, const std::string& description) {

@@ -13,6 +13,10 @@ void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminCl
 void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminClient&, const ArrayTarget&)> request,
                      std::function<void(const Json&)> print_result);
 
+// Waits briefly for shards that are moving, because they report no members, and for drives that are comparing their
+// disks.
+Result<Json> get_settled_status(const AdminClient& client);
+
 // Adds --group. The value is empty only if the option is absent.
 std::shared_ptr<std::string> add_volume_group_option(CLI::App& command, const std::string& description);
 

@@ -2,6 +2,7 @@
 #include "cli/maintenance_window_command.h"
 #include "cli/restore_command.h"
 #include "cli/rotation_commands.h"
+#include "cli/upgrade_command.h"
 #include "cli/verify_command.h"
 #include "encryption/key_file.h"
 #include "local/array_setup.h"
@@ -28,7 +29,7 @@ Status create_array_from_file(const std::string& config_path) {
 
 void add_array_command(CLI::App& app) {
     CLI::App& parent =
-        *app.add_subcommand("array", "Create, restore, hold and verify an array, or rotate its key or secret");
+        *app.add_subcommand("array", "Create, restore, hold, verify and upgrade an array, or rotate its key or secret");
     parent.require_subcommand(1);
     const auto config_path = std::make_shared<std::string>();
 
@@ -43,6 +44,7 @@ void add_array_command(CLI::App& app) {
     add_verify_command(parent);
     add_adopt_bucket_command(parent);
     add_rotation_commands(parent);
+    add_upgrade_command(parent);
 }
 
 }  // namespace vdarray

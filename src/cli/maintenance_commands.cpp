@@ -121,17 +121,8 @@ bool follow_replacement(const AdminClient& client, const std::string& name, cons
     }
 }
 
-// Waits for shards that are moving, because they report no members, and for drives that are comparing their disks.
 Result<Json> get_settled_drive_status(const AdminClient& client, const std::string& name) {
-    const auto is_settled = [&] {
-        const Result<Json> status = client.get_status();
-        const auto has_owner = [](const Json& shard) { return !shard.at("owner").is_null(); };
-        const auto is_reconciling = [](const Json& drive) { return drive.at("activity") == "reconciling"; };
-        return !status.ok() || status->at("health") == "stalled" ||
-               (std::ranges::all_of(status->at("shards"), has_owner) &&
-                std::ranges::none_of(status->at("drives"), is_reconciling));
-    };
-    wait_until(is_settled, kTakeoverReportTimeout, kPollInterval);
+    RETURN_IF_ERROR(get_settled_status(client).status());
     return get_node_status(client, "drive", name);
 }
 
@@ -144,6 +135,8 @@ Status check_failure_budget(const Json& drive) {
 Result<Json> replace_drive(const AdminClient& client, const ArrayTarget& target, const std::string& name) {
     const Result<Json> drive = get_settled_drive_status(client, name);
     RETURN_IF_ERROR(drive.status());
+    if (!drive->contains("device_id"))
+        return absl::FailedPreconditionError("the array runs a release before 0.6; use the vdarray of that release");
     if (const std::string obstacle = drive->at("replacement_obstacle"); !obstacle.empty()) {
         return make_error(StatusCode::kFailedPrecondition, "{}; `vdarray status` shows the next action", obstacle);
     }

@@ -48,6 +48,13 @@ void print_snapshots(const Json& snapshots) {
     print_table(table);
 }
 
+void print_problems(const Json& problems) {
+    for (const Json& problem : problems) {
+        fmt::print("\n{}: {}\n  Next: {}\n", format_cell(problem.at("severity")),
+                   format_cell(problem.at("description")), format_cell(problem.at("action")));
+    }
+}
+
 void print_holds(const Json& holds) {
     Table table = {{"HOLD", "STATE", "CREATED"}};
     for (const Json& hold : holds) table.push_back({hold.at("name"), hold.at("state"), hold.at("creation_time")});

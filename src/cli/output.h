@@ -17,6 +17,7 @@ std::string format_cell(const Json& value);
 std::string format_size_cell(const Json& bytes);
 // `drive` is an entry of the status. Includes the time left of a refill.
 std::string format_drive_activity(const Json& drive);
+void print_problems(const Json& problems);
 void print_holds(const Json& holds);
 void print_snapshots(const Json& snapshots);
 

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include "admin/upgrade_check.h"
 #include "cli/api_command.h"
 #include "cli/output.h"
 #include "cli/traffic_output.h"
@@ -62,16 +63,11 @@ void print_recovery(const Json& status) {
     print_holds(status.at("holds"));
 }
 
-void print_summary(const Json& status) {
+Table make_catalog_rows(const Json& status) {
+    if (status.at("has_catalog") != true) return {Table::value_type{"Volumes", "unknown until the catalog is back"}};
     const Json& capacity = status.at("capacity");
-    const Json& tolerable = status.at("tolerable_failures");
-    Table table = {
-        {"Array", fmt::format("{} (id {}), as seen by {}", format_cell(status.at("array_name")),
-                              format_cell(status.at("array_id")), format_cell(status.at("reported_by")))},
-        {"Health", status.at("health")},
-        {"Can still lose", fmt::format("{} controller(s) and any {} drive(s)", format_cell(tolerable.at("controllers")),
-                                       format_cell(tolerable.at("drives")))},
-        {"Spares", fmt::format("{} available", status.value("available_spare_count", 0))},
+    const Json& upgrade = status.at("upgrade");
+    return {
         {"Capacity", fmt::format("{} used ({}), of which {} was live at the last collection",
                                  format_size_cell(capacity.at("used_bytes")),
                                  format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
@@ -86,50 +82,75 @@ void print_summary(const Json& status) {
                      format_cell(capacity.at("deleted_volume_count")))},
         {"Restore point", format_lag(status.at("object_store"))},
         {"Encryption", format_encryption(status.at("encryption"))},
+        {"Feature version", format_cell(upgrade.at("feature_version")) +
+                                (upgrade.at("is_in_progress") ? "; an upgrade is in progress" : "")},
     };
+}
+
+void print_summary(const Json& status) {
+    const Json& tolerable = status.at("tolerable_failures");
+    Table table = {
+        {"Array", fmt::format("{} (id {}), as seen by {}", format_cell(status.at("array_name")),
+                              format_cell(status.at("array_id")), format_cell(status.at("reported_by")))},
+        {"Health", status.at("health")},
+        {"Can still lose", fmt::format("{} controller(s) and any {} drive(s)", format_cell(tolerable.at("controllers")),
+                                       format_cell(tolerable.at("drives")))},
+        {"Spares", fmt::format("{} available", status.value("available_spare_count", 0))},
+    };
+    std::ranges::move(make_catalog_rows(status), std::back_inserter(table));
     add_traffic_rows(status.at("traffic"), table);
     if (const Json& volumes = status.at("traffic").at("slowest_volumes"); !volumes.empty()) {
         table.push_back({"Slowest", format_slowest_volumes(volumes)});
     }
     print_table(table);
     print_recovery(status);
-    for (const Json& problem : status.at("problems")) {
-        fmt::print("\n{}: {}\n  Next: {}\n", format_cell(problem.at("severity")),
-                   format_cell(problem.at("description")), format_cell(problem.at("action")));
-    }
+    print_problems(status.at("problems"));
 }
 
 void print_controllers(const Json& controllers) {
-    Table table = {{"CONTROLLER", "STATE", "SHARDS", "UNFLUSHED", "TO REPLAY", "HOST", "NBD", "NVME"}};
+    Table table = {{"CONTROLLER", "STATE", "SHARDS", "UNFLUSHED", "TO REPLAY", "HOST", "NBD", "NVME", "VERSION"}};
     for (const Json& node : controllers) {
         table.push_back({node.at("name"), node.at("state"), format_cell(node.at("shard_count")),
                          format_size_cell(node.at("unflushed_bytes")),
                          format_size_cell(node.at("replay_remaining_bytes")), node.at("host"),
-                         format_cell(node.at("nbd_port")), format_cell(node.at("nvme_port"))});
+                         format_cell(node.at("nbd_port")), format_cell(node.at("nvme_port")),
+                         format_cell(node.at("version"))});
     }
     print_table(table);
 }
 
 void print_drives(const Json& drives) {
-    Table table = {{"DRIVE", "STATE", "DRIVE GROUP", "LOG", "LOCAL DISK", "ACTIVITY"}};
+    Table table = {{"DRIVE", "STATE", "DRIVE GROUP", "LOG", "LOCAL DISK", "VERSION", "ACTIVITY"}};
     for (const Json& node : drives) {
         table.push_back({node.at("name"), node.at("state"), format_cell(node.at("group")),
                          format_fill(node.at("log_used_bytes"), node.at("log_capacity_bytes")),
                          format_fill(node.at("disk_used_bytes"), node.at("disk_capacity_bytes")),
-                         format_drive_activity(node)});
+                         format_cell(node.at("version")), format_drive_activity(node)});
     }
     print_table(table);
 }
 
 void print_spares(const Json& spares) {
     if (spares.empty()) return;
-    Table table = {{"SPARE", "STATE"}};
-    for (const Json& node : spares) table.push_back({node.at("name"), node.at("state")});
+    Table table = {{"SPARE", "STATE", "VERSION"}};
+    for (const Json& node : spares)
+        table.push_back({node.at("name"), node.at("state"), format_cell(node.at("version"))});
     fmt::print("\n");
     print_table(table);
 }
 
+// Releases before 0.6 lack many members of the status.
+void print_status_of_early_release(const Json& status) {
+    print_table({{"Array", format_cell(status.at("array_name"))}, {"Health", format_cell(status.at("health"))}});
+    print_problems(status.at("problems"));
+    fmt::print(
+        "\nThe array runs vdarray {}, and this program is {}. Run `vdarray array upgrade check` before you restart any "
+        "node.\n",
+        format_cell(status.at("version")), get_program_release().version);
+}
+
 void print_status(const Json& status) {
+    if (!supports_rolling_upgrade(status)) return print_status_of_early_release(status);
     print_summary(status);
     fmt::print("\n");
     print_controllers(status.at("controllers"));

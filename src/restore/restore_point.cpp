@@ -461,6 +461,9 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
     const ArrayId array_id = state.catalog_root.array_id;
     Result<Catalog> catalog = decode_catalog(state.catalog_root.checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
+    // Every release reads the stored formats of all earlier ones.
+    catalog->feature_version = std::max(catalog->feature_version, bucket.release->min_feature_version);
+    CO_RETURN_IF_ERROR(check_feature_version("this command", *bucket.release, catalog->feature_version));
     if (selected.hold) {
         revive_kept_volumes(*catalog, state.hold_id);
         undelete_kept_snapshots(*catalog, state.hold_id);

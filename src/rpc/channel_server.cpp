@@ -33,11 +33,20 @@ private:
         const uint64_t id = next_channel_id_++;
         auto on_finished = [this, id, host = connection->get_peer_address().host](const Status& reason) {
             log_refusal(host, reason);
+            record_protocol_mismatch(host, reason);
             channels_.erase(id);
             evicted_channels_.erase(id);
         };
         channels_[id] = std::make_shared<StreamChannel>(runtime_, ChannelRole::kServer, options_, std::move(connection),
                                                         handler_, std::move(on_finished));
+    }
+
+    // Such a peer never sends its identity, so NodeDirectory::admit_client does not record it.
+    void record_protocol_mismatch(const std::string& host, const Status& reason) const {
+        if (!options_.directory || !get_message(reason).starts_with("the peer uses protocol version") ||
+            !get_message(reason).ends_with("newer release"))
+            return;
+        options_.directory->record_refusal({.name = "a node", .address = host}, reason, runtime_.executor.get_time());
     }
 
     // An authenticated channel can be one that its client gave up during a partition, so it is not kept forever.

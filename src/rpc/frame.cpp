@@ -59,10 +59,12 @@ Buffer FrameReader::get_receive_buffer() const {
 
 Status FrameReader::validate_header() const {
     if (is_version_restricted_ && header_.version != kProtocolVersion) {
+        const char* advice = header_.type != MessageType::kHello  ? "check the host and the port"
+                             : header_.version < kProtocolVersion ? "restart the peer with the newer release"
+                                                                  : "restart this node with the newer release";
         return make_error(StatusCode::kFailedPrecondition,
-                          "the peer uses protocol version {} and this node uses version {}; check the port, and run "
-                          "the same vdarray release on every node",
-                          header_.version, kProtocolVersion);
+                          "the peer uses protocol version {} and this node uses version {}; {}", header_.version,
+                          kProtocolVersion, advice);
     }
     const size_t max_body_size = is_size_restricted_ ? kMaxHandshakeBodySize : Channel::kMaxBodySize;
     const size_t max_attachment_size = is_size_restricted_ ? 0 : Channel::kMaxAttachmentSize;

@@ -42,8 +42,8 @@ def run_command(*arguments, check=True, timeout=120, **options):
     return result
 
 
-def run_vdarray(*arguments, **options):
-    return run_command(BINARY, *arguments, **options)
+def run_vdarray(*arguments, binary=BINARY, **options):
+    return run_command(binary, *arguments, **options)
 
 
 def wait_until(get_result, description, timeout=60, interval=0.05):

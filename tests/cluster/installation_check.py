@@ -161,10 +161,11 @@ def check_upgrade(server):
     assert server.run_command("dpkg-query --show vdarray").endswith("-2")
     assert server.get_properties("MainPID") == old_pids
     server.run_command(f"adduser {USER} vdarray")
-    [restart] = read_code_blocks("docs/operations.md", "Rolling restart")
+    [restart] = read_code_blocks("docs/upgrades.md", "Rolling upgrade")
     server.run_script('ssh() { shift; "$@"; }\n' + restart)
     programs = [server.run_command(f"readlink /proc/{pid}/exe") for pid in server.get_properties("MainPID")]
     assert set(programs) == {"/usr/bin/vdarray"}
+    server.run_script(read_code_blocks("docs/upgrades.md", "Finalizing")[0])
     server.verify_volume()
 
 

@@ -4,6 +4,7 @@
 #include "simulation/bucket_outage_check.h"
 #include "simulation/drive_group_reversion.h"
 #include "simulation/random_faults.h"
+#include "simulation/random_upgrade.h"
 #include "simulation/recovery_drill.h"
 #include "simulation/restore_checks.h"
 #include "simulation/storage_checks.h"
@@ -126,12 +127,13 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
 
 }  // namespace
 
-void run_fault_rounds(Scenario& scenario, RandomFaults& faults) {
+void run_fault_rounds(Scenario& scenario, RandomFaults& faults, const std::function<void()>& prepare_round) {
     RunContext& context = scenario.context;
     for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) {
         if (context.tunables.added_drive_group_count > 0 && context.random.generate_below(count) == 0) {
             scenario.start_expansion();
         }
+        if (prepare_round) prepare_round();
         run_round(scenario, faults);
     }
     scenario.injector.heal_all();
@@ -168,7 +170,13 @@ void run_random_schedule(Scenario& scenario) {
     if (context.tunables.fault_scope != FaultScope::kDataLoss && context.tunables.has_drill) {
         drill.emplace(scenario, /*uses_hold=*/context.random.generate_bool(0.7));
     }
-    run_fault_rounds(scenario, faults);
+    std::optional<RandomUpgrade> upgrade;
+    if (context.random.generate_bool(0.3)) upgrade.emplace(scenario);
+    run_fault_rounds(scenario, faults, [&] {
+        if (upgrade) upgrade->run_steps();
+    });
+    if (upgrade && !scenario.budget.is_data_loss_possible()) upgrade->expect_completion();
+    upgrade.reset();
     if (drill && !scenario.budget.is_data_loss_possible()) drill->expect_completion();
     drill.reset();
     if (!scenario.budget.is_data_loss_possible()) return run_final_checks(scenario, faults);

@@ -8,7 +8,7 @@ namespace vdarray {
 void run_random_schedule(Scenario& scenario);
 
 // The parts of run_random_schedule. The first ends with every fault healed.
-void run_fault_rounds(Scenario& scenario, RandomFaults& faults);
+void run_fault_rounds(Scenario& scenario, RandomFaults& faults, const std::function<void()>& prepare_round = {});
 void run_final_checks(Scenario& scenario, RandomFaults& faults);
 
 }  // namespace vdarray

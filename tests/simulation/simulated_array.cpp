@@ -14,6 +14,9 @@ void SimulatedNode::start() {
     ASSERT_INVARIANT(!is_running_, "{} is already running", host_);
     spdlog::info("starting {}", host_);
     process_ = &context_.simulation.add_process(host_, thread_count_);
+    for (size_t thread = 0; thread < thread_count_; ++thread)
+        process_->get_runtime(thread).release =
+            installed_release != nullptr ? installed_release : context_.client.release;
     is_running_ = true;
     create_objects();
 }

@@ -23,8 +23,10 @@ public:
     void set_host(std::string host) { host_ = std::move(host); }
     // The running process, or the last one.
     SimulatedProcess& get_process() const { return *process_; }
+    const Release* get_process_release() const { return process_->get_runtime().release; }
 
     std::optional<Config> own_config;  // Replaces the run's configuration. Change it only while the node is down.
+    const Release* installed_release = nullptr;  // For the next start. Null: that of RunContext::client.
 
 protected:
     const Config& get_config() const { return own_config ? *own_config : config_; }

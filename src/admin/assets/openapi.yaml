@@ -491,6 +491,21 @@ paths:
       summary: Accept the empty bucket that every node reaches. Refused while a drive reaches the array's bucket.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
+  /v1/array/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {name: force, in: query, description: Ignore nodes that are down., schema: {type: boolean}}
+      summary: >-
+        Raise the array's feature version to that of the release that every node runs. No node can go back afterwards.
+        It can be repeated, and after a 503 it can still complete.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses:
+        "200":
+          description: The catalog has this feature version.
+          content: {application/json: {schema: {type: object, properties: {feature_version: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/array/rotate-key:
     post:
       operationId: rotateKey
@@ -1028,7 +1043,16 @@ components:
               items: {type: [string, "null"]}
               description: For each controller, the last key in its key file.
         holds: {$ref: "#/components/schemas/Holds"}
-        version: {type: string}
+        version: {type: string, description: The release of the reporting controller.}
+        upgrade:
+          type: object
+          properties:
+            feature_version: {type: [integer, "null"], description: Null until the controller has read the catalog.}
+            is_in_progress: {type: boolean, description: "Whether the nodes' releases differ, or await finalization."}
+            can_finalize: {type: boolean, description: Whether every node runs a release with a higher feature version.}
+        has_catalog:
+          type: boolean
+          description: "While false, the volumes, holds and used capacity are unknown, and are reported as 0 or empty."
         catalog_version: {type: integer, description: For the header Base-Catalog-Version.}
         status_id: {type: integer, description: For the header Base-Status-Id.}
         reported_by: {type: string}
@@ -1115,6 +1139,7 @@ components:
             properties:
               name: {type: string}
               state: {type: string, enum: [available, replaced, faulty, down]}
+              version: {type: [string, "null"], description: Its release. Null while it is down.}
               problem: {type: string, description: Why it is faulty.}
               admin_url: {type: string}
     Maintenance: {type: object, properties: {maintenance_remaining_seconds: {type: integer}}}
@@ -1129,6 +1154,8 @@ components:
       properties:
         name: {type: string}
         state: {enum: [down, standby, up, draining, drained]}
+        version: {type: [string, "null"], description: Its release. Null unless it responds.}
+        is_key_missing: {type: boolean, description: Whether its key file lacks the key that a restart needs.}
         is_leader: {type: boolean, description: Whether it owns the catalog.}
         shard_count: {type: integer}
         unflushed_bytes: {type: integer}
@@ -1157,6 +1184,7 @@ components:
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
         device_id: {type: string, description: Changes when the drive formats a log device. All zeros if a release before 0.6 did.}
+        version: {type: [string, "null"], description: Its release. Null unless it responds.}
         uptime_seconds: {type: number, description: How long its process had run at its last heartbeat.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}

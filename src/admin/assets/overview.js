@@ -31,7 +31,7 @@ function renderTraffic(traffic) {
   renderCard("waiting", formatNoun(count, "request"), detail);
 }
 
-function renderSummary({ tolerable_failures: tolerable, capacity, object_store: objectStore }) {
+function renderSummary({ tolerable_failures: tolerable, capacity, object_store: objectStore, has_catalog: hasCatalog }) {
   const secondsUntilStall = objectStore.seconds_until_stall;
   renderCard("tolerable", formatNoun(tolerable.drives, "drive"), `and ${tolerable.controllers || "no"} controller`);
   renderCard(
@@ -40,6 +40,7 @@ function renderSummary({ tolerable_failures: tolerable, capacity, object_store: 
     `${formatSize(capacity.used_bytes)} used, ${formatSize(capacity.live_bytes)} live, ` +
       `${formatSize(capacity.provisioned_bytes)} provisioned in ${formatNoun(capacity.volume_count, "volume")}`,
   );
+  if (!hasCatalog) renderCard("capacity", "unknown", "volumes are not listed until the catalog is back");
   renderCard(
     "restore-point",
     objectStore.is_restore_point_known ? formatSeconds(objectStore.lag_seconds) : "unknown",
@@ -52,11 +53,15 @@ function makeNode(name, state, ...details) {
   return Object.assign(makeElement("div", `node ${state}`, heading, ...details), { id: `node-${name}` });
 }
 
+function makeVersionRow(node) {
+  return makeRow("version", node.version ?? "unknown");
+}
+
 function makeController(controller) {
   if (controller.state === "down") return makeNode(controller.name, "down", makeRow(controller.host, ""));
   const details = `${controller.host}, ${controller.shard_count} shards${controller.is_leader ? ", leader" : ""}`;
   const backlog = `${formatSize(controller.unflushed_bytes)} unflushed`;
-  return makeNode(controller.name, controller.state, makeRow(details, backlog));
+  return makeNode(controller.name, controller.state, makeRow(details, backlog), makeVersionRow(controller));
 }
 
 function makeDrive(drive) {
@@ -70,6 +75,7 @@ function makeDrive(drive) {
     refillBytes > 0
       ? makeMeter(`${formatSize(refillBytes)} left`, timeLeft, diskBytes, diskBytes + refillBytes)
       : makeMeter("disk", formatSize(diskBytes), diskBytes, drive.disk_capacity_bytes),
+    makeVersionRow(drive),
   );
 }
 

@@ -50,6 +50,8 @@ void check_restore(HealthAssessment& assessment);
 
 void check_encryption(HealthAssessment& assessment);
 
+void check_upgrade(HealthAssessment& assessment);
+
 void check_capacity(HealthAssessment& assessment);
 
 void check_catalog_capacity(HealthAssessment& assessment);

@@ -32,7 +32,7 @@ void check_activation(HealthAssessment& assessment) {
 void check_key_files(HealthAssessment& assessment, KeyId key_id) {
     for (size_t index = 0; index < kControllerCount; ++index) {
         const std::optional<KeyFileStatus>& file = assessment.status.controllers[index].key_file;
-        if (!file || std::ranges::count(file->key_ids, key_id) > 0) continue;
+        if (!is_key_missing(assessment.status, index)) continue;
         assessment.add_problem(
             Health::kDegraded,
             fmt::format("{} could not restart, because it needs key {:016x}: {}",

@@ -153,6 +153,13 @@ void check_shards(HealthAssessment& assessment) {
         assessment.add_problem(Health::kStalled,
                                fmt::format("shards {} accept no writes: {}", fmt::join(shards, ", "), reason), action);
     }
+    if (!shards_by_advice.empty() && !assessment.status.catalog &&
+        !std::ranges::all_of(assessment.status.drives, is_blank)) {
+        assessment.add_problem(Health::kHealthy,
+                               "the catalog is offline, so volumes, hosts and used capacity are unknown; this does not "
+                               "mean that they are deleted",
+                               "Follow the advice for the catalog shard. They are listed again once it is back.");
+    }
     if (!shards_by_advice.empty()) return;
     if (assessment.status.shards.empty()) {
         assessment.add_problem(Health::kStalled, "the catalog has not been read", "Wait for start-up to finish.");
