@@ -4,7 +4,7 @@
 #include <set>
 
 #include "common/config.h"
-#include "controller/array_status.h"
+#include "controller/drive_health.h"
 
 namespace vdarray {
 
@@ -15,12 +15,6 @@ struct Problem {
     Health health = Health::kHealthy;  // kHealthy: a warning that does not reduce the failure budget.
     std::string description;
     std::string action;
-};
-
-struct DriveHealth {
-    bool is_member = false;            // Of every shard in its drive group, so it counts toward their quorums.
-    bool can_stop = false;             // Its drive group would stay within the failure budget without it.
-    std::string replacement_obstacle;  // Why `drive replace` refuses it. Empty if it does not.
 };
 
 struct HealthReport {

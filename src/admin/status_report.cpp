@@ -7,12 +7,12 @@
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/redundancy.h"
-#include "admin/spare_plan.h"
 #include "admin/stall_estimate.h"
 #include "admin/traffic_report.h"
 #include "admin/upgrade.h"
 #include "common/units.h"
 #include "controller/pool_status.h"
+#include "controller/spare_plan.h"
 #include "frontend/nvme/host_setup.h"
 
 namespace vdarray {

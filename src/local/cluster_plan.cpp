@@ -1,5 +1,7 @@
 #include "local/cluster_plan.h"
 
+#include <map>
+
 #include "common/config_file.h"
 #include "io/cpu_affinity.h"
 #include "local/process.h"

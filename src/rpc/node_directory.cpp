@@ -120,7 +120,7 @@ Status NodeDirectory::admit_client(const NodeIdentity& client, size_t expected_i
     Status status = check_compatibility(client, server);
     if (server.index == kSpareIndex && expected_index != kSpareIndex) {
         status.Update(
-            make_error(StatusCode::kUnavailable, "{} has become a spare{}", server.name,
+            make_error(StatusCode::kUnavailable, "{} is a spare{}", server.name,
                        client.role == ProcessRole::kTool ? "; wipe its log device to use it as a drive" : ""));
     }
     if (server.role != ProcessRole::kTool && expected_index != server.index) {

@@ -70,12 +70,32 @@ def test_paused_drive_becomes_a_spare_and_replaces_another(make_cluster):
         assert list_drive_names(wait_until_replaced(cluster, "drive-03"))[3] == "spare-00"
         assert cluster.get_metrics(0)["vdarray_array_available_spares"] == 0
         wait_for_event(cluster, "spare-00 replaces drive-03; spares left: 0")
+        assert "spare-00 is down" not in cluster.run_cli("events").stdout
         cluster.resume_nodes("drive-03")
         wait_for_spare_count(cluster, 1)
         assert not list(Path(cluster.get_node("drive-03")["data_directory"]).glob("*-slots-*"))
         wait_for_event(cluster, "drive-03 is available as a spare")
         cluster.kill_nodes("drive-09")
         assert list_drive_names(wait_until_replaced(cluster, "drive-09"))[9] == "drive-03"
+
+
+def test_drives_with_failed_devices_are_replaced(make_cluster):
+    cluster = make_cluster(port_block_count=2).start(SETTINGS, spare_count=2)
+    with run_checked_load(cluster):
+        cluster.run_cli("array", "maintenance", "start", "--duration", "1h")
+        cluster.kill_nodes("drive-10")
+        [slot_file] = Path(cluster.get_node("drive-10")["data_directory"]).glob("*-slots-*")
+        slot_file.unlink()
+        slot_file.mkdir()
+        cluster.start_node("drive-10")
+        cluster.wait_for_status(
+            lambda status: "drive-10 cannot write to its local disk" in str(status["problems"]), "the disk has failed"
+        )
+        cluster.run_cli("array", "maintenance", "end")
+        cluster.allow_exit("drive-02")
+        os.unlink(cluster.get_node("drive-02")["log_path"])
+        wait_until_replaced(cluster, "drive-02", "drive-10")
+        wait_for_event(cluster, "drive-10 cannot serve as a spare")
 
 
 def test_maintenance_defers_replacement_until_it_ends_or_expires(make_cluster):

@@ -1,7 +1,7 @@
 // Spares that replace drives.
 #include <gtest/gtest.h>
 
-#include "admin/spare_plan.h"
+#include "controller/spare_plan.h"
 #include "simulation/spare_schedules.h"
 
 namespace vdarray {
@@ -93,6 +93,18 @@ TEST(SpareTest, FindsASpareThatOnlyThreeCatalogRootsName) {
         script.scenario.expect_recovery();
     };
     expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, TakeoverAfterAPowerCutDoesNotAdmitAReplacedDrive) {
+    const auto steps = [](Script& script) {
+        for (const size_t index : {0, 1}) script.injector.crash_drive(index, CrashMode::kKill);
+        EXPECT_TRUE(
+            script.context.wait_until([&] { return script.scenario.array.drives[0].get_host() == "spare-00"; }, 10s));
+        script.cut_power({{2, LogDamage::kBlank}, {3, LogDamage::kBlank}});
+        script.injector.heal_all();
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 2);
 }
 
 TEST(SpareTest, ReplacedDriveKeepsItsLogUntilTheArrayIsRedundant) {

@@ -4,8 +4,8 @@
 
 #include "admin/health_checks/assessment.h"
 #include "admin/redundancy.h"
-#include "admin/spare_plan.h"
 #include "common/units.h"
+#include "controller/spare_plan.h"
 
 namespace vdarray {
 namespace {
@@ -162,6 +162,7 @@ void EventDetector::detect_slot_assignments(const ArrayStatus& status) {
         const Topology& topology = status.catalog->topology;
         if (topology.get_slot_generation(index) == previous->topology.get_slot_generation(index)) continue;
         drive_members_[index] = {};
+        assignment_times_[topology.drives[index].name] = uptime_;
         if (!is_reporter(status)) continue;
         recorder_.record_event(
             {.kind = EventKind::kRefill,
@@ -206,7 +207,9 @@ void EventDetector::add_observation(Observation observation, const ReportedState
         unreported.duration += kPollInterval;
     }
     const bool may_be_start_up = uptime_ < kStartUpPeriod && !value.empty() && observation.kind != EventKind::kTakeover;
-    if (may_be_start_up || unreported.duration < observation.min_duration) {
+    const bool may_be_taking_slot =
+        value == "down" && assignment_times_.contains(subject) && uptime_ < assignment_times_[subject] + kStartUpPeriod;
+    if (may_be_start_up || may_be_taking_slot || unreported.duration < observation.min_duration) {
         unreported_states_[subject] = unreported;
         return;
     }

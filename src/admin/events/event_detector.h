@@ -44,6 +44,7 @@ private:
     std::vector<Member> drive_members_;
     std::shared_ptr<const Catalog> previous_catalog_;
     Duration uptime_{};
+    std::map<std::string, Duration> assignment_times_;  // By name, the `uptime_` at which a spare got its slot.
 };
 
 }  // namespace vdarray

@@ -10,13 +10,7 @@ void HealthAssessment::add_problem(Health health, std::string description, std::
 }
 
 std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t drive_group) const {
-    std::vector<const ShardStatus*> shards;
-    if (drive_group == get_shard_drive_group(kCatalogShard, config.get_drive_group_count()))
-        shards = {&status.catalog_shard};
-    for (const ShardStatus& shard : status.shards) {
-        if (shard.log_drive_group == drive_group) shards.push_back(&shard);
-    }
-    return shards;
+    return vdarray::list_drive_group_shards(status, drive_group);
 }
 
 uint8_t HealthAssessment::get_cut_slots(size_t controller, size_t drive_group) const {

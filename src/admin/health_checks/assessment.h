@@ -37,7 +37,7 @@ void check_membership(HealthAssessment& assessment);
 void check_topology(HealthAssessment& assessment);
 
 void check_spares(HealthAssessment& assessment);
-// The end of the action for the failed `drive`, or nothing in an array without spares. Needs report.drives[drive].
+// The end of the action for the failed `drive`, or nothing in an array without spares.
 std::string describe_spare_action(const HealthAssessment& assessment, size_t drive);
 
 void check_controllers(HealthAssessment& assessment);

@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include "admin/health_checks/assessment.h"
-#include "admin/spare_plan.h"
 #include "common/units.h"
+#include "controller/spare_plan.h"
 
 namespace vdarray {
 
@@ -32,7 +32,7 @@ void check_spares(HealthAssessment& assessment) {
 
 std::string describe_spare_action(const HealthAssessment& assessment, size_t drive) {
     if (assessment.status.spares.empty()) return "";
-    const std::string obstacle = find_spare_obstacle(assessment.status, assessment.report, drive);
+    const std::string obstacle = find_spare_obstacle(assessment.status, drive);
     if (!obstacle.empty()) return fmt::format(" No spare replaces it: {}.", obstacle);
     return fmt::format(" Otherwise a spare replaces it after drive.spare_timeout={} and a flush.",
                        format_duration(assessment.config.drive.spare_timeout));

@@ -159,6 +159,7 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
         const Status status = co_await keys_.check_stored_catalog(drives_.get_catalog_drive_group(), survey.array_id);
         if (!status.ok()) co_return on_fatal_error_(status);
     }
+    co_await registry_.discover_slot_holders(survey.array_id);
     change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
     Result<RecoveredShard> shard =

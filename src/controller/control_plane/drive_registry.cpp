@@ -32,7 +32,6 @@ DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, Drive
       tasks_(runtime.executor) {
     tasks_.spawn(run_address_updates());
     tasks_.spawn(run_device_id_updates());
-    tasks_.spawn(run_slot_discovery());
     tasks_.spawn(run_feature_version_service(runtime, drives, catalog));
 }
 
@@ -58,7 +57,8 @@ void DriveRegistry::apply_catalog(const Catalog& catalog) {
         if (is_following() || index >= drives.size()) return true;
         const uint32_t generation = catalog.topology.get_slot_generation(index);
         if (holder.generation == generation) return encode(holder.node) == encode(drives[index]);
-        return holder.generation < generation || holder.array_id != catalog.array_id;
+        return holder.generation < generation || holder.array_id != catalog.array_id ||
+               (holder.is_tentative && catalog_.has_role());
     });
     for (const auto& [index, holder] : moved_drives_) drives[index] = holder.node;
     // The leader has checked the version when it loaded the catalog, and the handshake has for the follower.
@@ -110,19 +110,17 @@ Task<> DriveRegistry::run_device_id_updates() {
     }
 }
 
-// A takeover after a power cut needs all 7 drives, and a spare that has lost its log device does not know its slot.
-Task<> DriveRegistry::run_slot_discovery() {
-    while (!has_applied_catalog_) {
-        co_await sleep_for(config_.array.failure_timeout);
-        DriveGroup& drive_group = drives_.get_catalog_drive_group();
-        if (spares_.list_spares().empty() || drive_group.get_responding_slots() == kAllSlots) continue;
-        const DriveSurvey survey = drives_.get_last_survey();
-        if (!survey.has_catalog_quorum) continue;
-        const Topology topology = co_await query_newest_topology(drive_group, survey.array_id);
-        for (size_t index = 0; index < std::min(topology.drives.size(), directory_.get_drive_count()); ++index) {
-            const SlotHolder holder{topology.drives[index], topology.get_slot_generation(index), survey.array_id};
-            if (!has_applied_catalog_ && holder.generation > get_slot_generation(index)) move_slot(index, holder);
-        }
+// After a power cut, a takeover can make a replaced drive a member that it depends on. It also needs all 7 drives, and
+// a spare that has lost its log device does not know its slot. Other takeovers skip the queries.
+Task<> DriveRegistry::discover_slot_holders(ArrayId array_id) {
+    if (has_applied_catalog_ ? catalog_.get_snapshot()->topology.evicted_drives.empty() : spares_.list_spares().empty())
+        co_return;
+    const Topology topology =
+        co_await query_newest_topology(drives_.get_catalog_drive_group(), array_id, config_.array.failure_timeout);
+    for (size_t index = 0; index < std::min(topology.drives.size(), directory_.get_drive_count()); ++index) {
+        const SlotHolder holder{topology.drives[index], topology.get_slot_generation(index), array_id,
+                                /*is_tentative=*/true};
+        if (holder.generation > get_slot_generation(index)) move_slot(index, holder);
     }
 }
 

@@ -18,6 +18,8 @@ public:
     // Succeeds if this controller uses the address in `announcement`, has a new slot for the drive, or lists it as a
     // spare.
     Result<AnnounceDrive::Reply> handle_announcement(const NodeIdentity& drive, const AnnounceDrive& announcement);
+    // Call before a takeover of the catalog. Connects to the spares that the drives' newest catalog names.
+    Task<> discover_slot_holders(ArrayId array_id);
     // See ControllerNode.
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives);
     SparePool& get_spares() { return spares_; }
@@ -38,7 +40,6 @@ private:
     // True if this controller's file has `name` at `index`, and none of `known_drives` has that name.
     bool is_drive_renamed(std::span<const DriveNodeConfig> known_drives, size_t index, const std::string& name) const;
     Status check_listed_drives(const Topology& topology, std::vector<DriveNodeConfig> drives) const;
-    Task<> run_slot_discovery();
     Task<> run_address_updates();
     std::vector<uint64_t> list_device_ids(const Topology& topology) const;
     Task<> run_device_id_updates();

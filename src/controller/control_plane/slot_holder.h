@@ -7,8 +7,9 @@ namespace vdarray {
 
 struct SlotHolder {
     DriveNodeConfig node;
-    uint32_t generation = 0;  // See DriveSlot.
-    ArrayId array_id = 0;     // 0 if it is unknown.
+    uint32_t generation = 0;    // See DriveSlot.
+    ArrayId array_id = 0;       // 0 if it is unknown.
+    bool is_tentative = false;  // It is from a catalog that can be uncommitted.
 };
 
 inline void set_slot_holder(Topology& topology, size_t index, const SlotHolder& holder) {

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "admin/spare_plan.h"
 #include "common/mutation.h"
 #include "controller/control_plane/new_drive_check.h"
 #include "controller/control_plane/slot_holder.h"
+#include "controller/spare_plan.h"
 #include "rpc/node_channels.h"
 
 namespace vdarray {
@@ -33,9 +33,8 @@ public:
             std::ranges::count(spares_.list_spares(), SpareState::kReplaced, &SpareStatus::state) == 0)
             co_return;
         const ArrayStatus status = co_await get_status_();
-        const HealthReport report = assess_health(*status.config, status);
-        if (report.is_redundant) spares_.record_full_redundancy();
-        const SparePlan plan = plan_replacements(status, report, spares_.list_overdue_drives());
+        if (has_every_copy(status)) spares_.record_full_redundancy();
+        const SparePlan plan = plan_replacements(status, spares_.list_overdue_drives());
         co_await store_evictions(plan);
         for (const auto& [drive, spare] : plan) {
             if (is_slot_vacated(status, drive) && co_await check_bucket_access(spare))
@@ -66,9 +65,7 @@ private:
     // The bucket check can take seconds, so the conditions are evaluated again.
     Task<> assign_slot(uint16_t drive, DriveNodeConfig spare) {
         const ArrayStatus status = co_await get_status_();
-        if (!is_slot_vacated(status, drive) ||
-            !find_spare_obstacle(status, assess_health(*status.config, status), drive).empty())
-            co_return;
+        if (!is_slot_vacated(status, drive) || !find_spare_obstacle(status, drive).empty()) co_return;
         const CatalogUpdate assign = [&spares = spares_, clock = &runtime_.executor, drive, spare](Catalog& catalog) {
             Topology& topology = catalog.topology;
             if (std::ranges::count(spares.list_overdue_drives(), drive) == 0 ||

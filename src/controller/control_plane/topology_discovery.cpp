@@ -27,15 +27,17 @@ Task<Result<size_t>> count_drive_groups(DriveGroup& drives, size_t slot, size_t 
 
 }  // namespace
 
-Task<Topology> query_newest_topology(DriveGroup& catalog_drives, ArrayId array_id) {
+Task<Topology> query_newest_topology(DriveGroup& catalog_drives, ArrayId array_id, Duration timeout) {
     Root newest_root;
-    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        auto response = co_await catalog_drives.call(slot, QueryShard{kCatalogShard});
-        if (!response.ok()) continue;
-        std::optional<Root>& root = response->body.root;
-        if (root && root->array_id == array_id && root->get_version() > newest_root.get_version())
-            newest_root = *std::move(root);
-    }
+    const auto keep_newer_root = [&](const Result<Response<QueryShard::Reply>>& response) {
+        if (!response.ok() || !response->body.root || response->body.root->array_id != array_id) return;
+        if (response->body.root->get_version() > newest_root.get_version()) newest_root = *response->body.root;
+    };
+    std::vector<Task<>> queries;
+    queries.reserve(kDriveGroupSize);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+        queries.push_back(forward_result(catalog_drives.call(slot, QueryShard{kCatalogShard}), keep_newer_root));
+    co_await await_with_timeout(await_all(std::move(queries)), timeout);
     const Result<Catalog> catalog = decode_catalog(newest_root.checkpoint.state);
     co_return catalog.ok() ? catalog->topology : Topology();
 }

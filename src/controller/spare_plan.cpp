@@ -1,4 +1,4 @@
-#include "admin/spare_plan.h"
+#include "controller/spare_plan.h"
 
 #include <ranges>
 
@@ -8,6 +8,10 @@ namespace {
 auto list_group_indexes(size_t drive) {
     const size_t first_index = drive / kDriveGroupSize * kDriveGroupSize;
     return std::views::iota(first_index, first_index + kDriveGroupSize);
+}
+
+DriveHealth assess_drive(const ArrayStatus& status, size_t drive) {
+    return assess_drive_group(*status.config, status, drive / kDriveGroupSize).drives[drive % kDriveGroupSize];
 }
 
 // The smallest capacity in a drive group counts, so a smaller spare would shrink the array.
@@ -48,25 +52,23 @@ std::optional<DriveNodeConfig> choose_spare(const ArrayStatus& status, const Spa
 
 }  // namespace
 
-std::string find_spare_obstacle(const ArrayStatus& status, const HealthReport& report, size_t drive) {
+std::string find_spare_obstacle(const ArrayStatus& status, size_t drive) {
     if (status.remaining_maintenance_duration > 0s) return "maintenance is announced";
     if (count_available_spares(status) == 0) return "none is available";
     if (!choose_spare(status, {}, drive)) return "each has a smaller drive.data_capacity than the drive group";
     if (is_reached_only_by_peer(status, drive)) return "the other controller reaches it";
-    return report.drives[drive].replacement_obstacle;
+    return assess_drive(status, drive).replacement_obstacle;
 }
 
-SparePlan plan_replacements(const ArrayStatus& status, const HealthReport& report,
-                            std::vector<uint16_t> overdue_drives) {
+SparePlan plan_replacements(const ArrayStatus& status, std::vector<uint16_t> overdue_drives) {
     std::erase_if(overdue_drives, [&](uint16_t drive) {
         const bool is_evicted = std::ranges::count(status.catalog->topology.evicted_drives, drive) > 0;
-        return is_evicted ? is_reached_only_by_peer(status, drive)
-                          : !find_spare_obstacle(status, report, drive).empty();
+        return is_evicted ? is_reached_only_by_peer(status, drive) : !find_spare_obstacle(status, drive).empty();
     });
     SparePlan plan;
     const auto count_missing_members = [&](uint16_t drive) {
         return std::ranges::count_if(list_group_indexes(drive), [&](size_t index) {
-            return !report.drives[index].is_member && !plan.contains(index);
+            return !assess_drive(status, index).is_member && !plan.contains(index);
         });
     };
     while (!overdue_drives.empty()) {
