@@ -15,7 +15,7 @@ if(NOT VDARRAY_SANITIZERS)
   target_compile_definitions(vdarray_dependencies INTERFACE VDARRAY_MIMALLOC)
 endif()
 target_link_libraries(vdarray_dependencies INTERFACE
-  PkgConfig::system_libraries Threads::Threads http_parser IPSec_MB prometheus-cpp-core
+  PkgConfig::system_libraries Threads::Threads http_parser hwloc IPSec_MB prometheus-cpp-core
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector
   absl::status absl::statusor absl::strings absl::time absl::failure_signal_handler absl::symbolize
   fmt::fmt spdlog::spdlog CLI11::CLI11 tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json)

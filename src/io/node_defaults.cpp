@@ -52,16 +52,13 @@ NodeResources get_dedicated_resources(const Config& config, const NodeConfig& no
     return resources;
 }
 
-// `cpu_offset` differs between nodes, so that containers on one machine do not all pin to the same CPUs.
-void choose_polling(Config::Io& io, NodeConfig& node, std::vector<int> cpus, size_t thread_count, size_t cpu_offset) {
-    const bool has_enough_cpus = cpus.size() >= thread_count + kMinBackgroundCpuCount;
+void choose_polling(Config::Io& io, NodeConfig& node, const NodeResources& resources, const CpuDemand& demand) {
+    const bool has_enough_cpus = resources.cpus.size() >= demand.foreground_count + kMinBackgroundCpuCount;
     io.poll_duration = io.poll_duration.value_or(has_enough_cpus ? kPollDuration : 0ns);
     if (!has_enough_cpus || !node.foreground_cpus.empty() || !node.background_cpus.empty()) return;
-    // The lowest CPU stays in the background, as the kernel's own work tends to run there.
-    std::rotate(cpus.rbegin(), cpus.rbegin() + cpu_offset % (cpus.size() - 1), cpus.rend() - 1);
-    node.foreground_cpus.assign(cpus.end() - thread_count, cpus.end());
-    node.background_cpus.assign(cpus.begin(), cpus.end() - thread_count);
-    std::ranges::sort(node.background_cpus);
+    CpuDivision division = divide_cpus(resources.cpus, resources.topology, demand);
+    node.foreground_cpus = std::move(division.foreground_cpus);
+    node.background_cpus = std::move(division.background_cpus);
     io.yield_when_idle = true;
 }
 
@@ -70,6 +67,7 @@ void choose_polling(Config::Io& io, NodeConfig& node, std::vector<int> cpus, siz
 // A container sees its own control group at the root. Without a limit, the files are absent or start with "max".
 NodeResources detect_node_resources() {
     NodeResources resources{.cpus = get_allowed_cpus(),
+                            .topology = detect_cpu_topology(),
                             .memory_bytes = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)),
                             .local_hosts = list_local_hosts()};
     if (uint64_t quota = 0, period = 0; std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) {
@@ -97,7 +95,8 @@ void apply_controller_defaults(Config& config, size_t index, const NodeResources
         std::clamp<int>(foreground_cpu_count, layout.get_threads_per_set(), layout.get_thread_count());
     settings.background_thread_count = settings.background_thread_count.value_or(
         std::clamp<int>(std::ssize(resources.cpus) - cpu_count, kMinBackgroundCpuCount, kMaxBackgroundThreadCount));
-    choose_polling(config.io, node, dedicated.cpus, cpu_count, index * cpu_count);
+    choose_polling(config.io, node, dedicated,
+                   {static_cast<size_t>(cpu_count), kControllerBackgroundCpuCount, index * cpu_count});
     config.io.yield_when_idle |=
         !node.foreground_cpus.empty() && node.foreground_cpus.size() < layout.get_thread_count();
 
@@ -108,7 +107,7 @@ void apply_controller_defaults(Config& config, size_t index, const NodeResources
 
 void apply_drive_defaults(Config& config, size_t index, const NodeResources& resources) {
     const NodeResources dedicated = get_dedicated_resources(config, config.get_drive_node(index), resources);
-    choose_polling(config.io, config.get_drive_node(index), dedicated.cpus, 1, index);
+    choose_polling(config.io, config.get_drive_node(index), dedicated, {1, kMinBackgroundCpuCount, index});
     std::optional<uint64_t>& memory = config.preallocation.drive_memory;
     memory = memory.value_or(std::min(kDriveWorkingMemory, dedicated.memory_bytes / 4));
 }

@@ -4,11 +4,13 @@
 #include <set>
 
 #include "common/config.h"
+#include "io/cpu_topology.h"
 
 namespace vdarray {
 
 struct NodeResources {
     std::vector<int> cpus;
+    CpuTopology topology;
     bool has_cpu_quota = false;  // A container may use less time than `cpus` have.
     uint64_t memory_bytes = 0;
     std::set<std::string> local_hosts;  // The addresses of this machine.

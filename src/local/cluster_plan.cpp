@@ -4,6 +4,7 @@
 
 #include "common/config_file.h"
 #include "io/cpu_affinity.h"
+#include "io/cpu_topology.h"
 #include "local/process.h"
 #include "local/profiles.h"
 
@@ -138,7 +139,7 @@ Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settin
     const std::vector<int> cpus = get_allowed_cpus();
     if (profile->is_pinned && !is_running && (have_threads_changed || cpus != plan.cluster.cpus)) {
         plan.cluster.cpus = cpus;
-        plan.cluster.client_cpus = assign_cpus(plan.config, cpus);
+        plan.cluster.client_cpus = assign_cpus(plan.config, sort_cpus_by_core(cpus, detect_cpu_topology()));
         // The layout depends on the settings, and the settings override the layout.
         RETURN_IF_ERROR(apply_settings(plan.config, settings));
     }
@@ -189,7 +190,7 @@ Status add_drives(ClusterPlan& plan, size_t drive_count, size_t spare_count) {
     assign_ports(expanded, base_port);
     expanded.drives.erase(expanded.drives.begin(), expanded.drives.begin() + skipped_count);
     reassign_used_ports(expanded, plan.config);
-    assign_cpus(expanded, plan.cluster.cpus);
+    assign_cpus(expanded, sort_cpus_by_core(plan.cluster.cpus, detect_cpu_topology()));
     std::vector<DriveNodeConfig>& drives = plan.config.drives;
     drives.insert(drives.end(), expanded.drives.begin() + std::ssize(drives), expanded.drives.end());
     std::vector<DriveNodeConfig>& spares = plan.config.spares;

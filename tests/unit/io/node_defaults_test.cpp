@@ -52,6 +52,16 @@ TEST_F(NodeDefaultsTest, ControllerThreadsFollowTheCpuCount) {
     EXPECT_EQ(resolve_controller(4).io.poll_duration, 0ns);
 }
 
+TEST_F(NodeDefaultsTest, BackgroundThreadsShareNoCoreWithForegroundThreads) {
+    for (int cpu = 0; cpu < 16; ++cpu) resources.topology[cpu] = {.core = cpu % 8};
+    const NodeConfig node = resolve_controller(16).controllers[1];
+    ASSERT_EQ(node.background_cpus.size(), 4);
+    for (const int cpu : node.background_cpus) EXPECT_THAT(node.background_cpus, testing::Contains(cpu ^ 8));
+    // While both controllers are up, each busy thread's sibling belongs to the half that sleeps.
+    for (size_t index = 0; index < 6; ++index)
+        EXPECT_EQ(node.foreground_cpus.at(index + 6), node.foreground_cpus[index] ^ 8);
+}
+
 TEST_F(NodeDefaultsTest, HeapCoversAFailoverWithinAQuarterOfTheMemory) {
     EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 7 * kGiB);
     resources.memory_bytes = 4 * kGiB;
