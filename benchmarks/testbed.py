@@ -94,8 +94,10 @@ class Testbed:
 
     def start_bench(self, array: LocalArray, workload: BenchOptions) -> BenchSession:
         options = REFERENCE_WORKLOAD | workload
+        if isinstance(options["working-set"], int):  # A size from the command line is not scaled.
+            options["working-set"] = round(options["working-set"] * self.scale)
         with self._measure_overhead("prefill"):
-            return array.start_bench(options | {"working-set": round(int(options["working-set"]) * self.scale)})
+            return array.start_bench(options)
 
     def verify_data(self, session: BenchSession) -> None:
         with self._measure_overhead("verify"):

@@ -183,12 +183,12 @@ void LogService::handle_append(Channel& channel, const Message& message) {
 }
 
 void LogService::complete_append(const Caller& caller, const Append::Reply& reply, Instant arrival_time) {
-    caller.send_reply(reply);
+    const Duration latency = executor_.get_time() - arrival_time;
+    caller.send_reply(Append::Reply{reply.is_log_full, reply.rejections, static_cast<uint32_t>(latency / 1us)});
     // Unless a later append has moved the deadline, there may be no further reply to wait for.
     if (caller.channel->get_batch_deadline() == arrival_time + ReadStrip::kMaxBatchDelay) {
         caller.channel->set_batch_deadline(arrival_time);
     }
-    const Duration latency = executor_.get_time() - arrival_time;
     metrics_.record_append(latency);
     strips_.record_append_latency(latency);
 }

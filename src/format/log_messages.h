@@ -128,8 +128,9 @@ struct Append {
     struct Reply {
         bool is_log_full = false;              // Nothing was stored.
         std::vector<ShardPromise> rejections;  // The shards of which a fragment or an epoch check was rejected.
+        uint32_t latency_us = 0;               // Within the drive. Only for metrics.
 
-        VDARRAY_FIELDS(is_log_full, rejections)
+        VDARRAY_FIELDS(is_log_full, rejections, latency_us)
     };
 
     // Set by takeover, which copies an earlier owner's records: this epoch is checked against the promise in place of

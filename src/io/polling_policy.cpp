@@ -28,8 +28,6 @@ Duration PollingPolicy::get_idle_limit() const {
 }
 
 void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
-    if (was_last_iteration_busy_)
-        busy_time_.store(get_busy_time() + (start_time - last_event_time_), std::memory_order_relaxed);
     // A polling thread that was descheduled has not been idle, and must not add a wake-up to the delay.
     const bool was_idle = !has_event || !is_polling();
     if (was_idle && start_time - last_event_time_ >= get_idle_limit()) busy_iteration_count_ = 0;

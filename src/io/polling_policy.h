@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "io/executor.h"
 
 namespace vdarray {
@@ -18,8 +16,6 @@ public:
 
     bool is_polling() const;
     void finish_iteration(Instant start_time, bool has_event);
-    // The total duration of the iterations that had an event while the loop was polling. Any thread.
-    Duration get_busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
 
 private:
     Duration get_idle_limit() const;
@@ -28,7 +24,6 @@ private:
     Instant last_event_time_;
     uint64_t busy_iteration_count_ = 0;  // Since the thread was last idle for get_idle_limit().
     bool was_last_iteration_busy_ = false;
-    std::atomic<Duration> busy_time_ = 0ns;
 };
 
 }  // namespace vdarray

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "io/write_tracer.h"
 #include "log/fair_share.h"
 #include "log/record_queue.h"
 
@@ -353,6 +354,7 @@ void AppendBatcher::handle_reply(size_t slot, const Request& request, const Appe
         // A refusal says nothing about the device.
         if (!reply.is_log_full) target.min_latency = std::min(latency, target.min_latency + kMinLatencyGrowth);
     }
+    trace_drive_latency(reply.latency_us * 1us);
     complete_request(slot, request, !reply.is_log_full, reply.rejections);
     if (request.is_probe || (request.has_new_record && !reply.is_log_full && reply.rejections.empty()))
         report_device_write(slot, request);

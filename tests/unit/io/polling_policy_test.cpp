@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
+#include "io/busy_meter.h"
+
 namespace vdarray {
 namespace {
 
@@ -41,12 +45,23 @@ TEST_F(PollingPolicyTest, StaggeredHeartbeatsDoNotProlongASustainedLoad) {
 }
 
 TEST_F(PollingPolicyTest, BusyTimeCountsOnlyIterationsWithEvents) {
-    run_iterations(100, 10us, true);
-    run_iterations(1, 10us, false);
-    const Duration initial_busy_time = policy.get_busy_time();
-    run_iterations(3, 10us, true);
-    run_iterations(20, 10us, false);
-    EXPECT_EQ(policy.get_busy_time() - initial_busy_time, 30us);
+    std::thread([this] {
+        BusyMeter::register_current_thread("test");
+        time = std::chrono::steady_clock::now() - 1s;
+        run_iterations(100, 10us, true);
+        run_iterations(1, 10us, false);
+        const auto get_busy_time = [] { return BusyMeter::get_thread_times().at("test").busy_time; };
+        Duration initial_busy_time = get_busy_time();
+        run_iterations(20, 10us, false);
+        EXPECT_EQ(get_busy_time(), initial_busy_time);
+        // The meter reads the real clock at the end of an idle poll.
+        time = std::chrono::steady_clock::now();
+        run_iterations(100, 10us, true);
+        initial_busy_time = get_busy_time();
+        run_iterations(2, 10us, true);
+        run_iterations(20, 10us, false);
+        EXPECT_EQ(get_busy_time() - initial_busy_time, 30us);
+    }).join();
 }
 
 TEST_F(PollingPolicyTest, LongIterationsDoNotEndASustainedLoad) {
