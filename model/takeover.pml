@@ -1,4 +1,4 @@
-/* Takeover: src/log/takeover.cpp and src/log/recovery_plan.cpp. */
+/* Takeover: src/log/takeover_attempt.cpp and src/log/recovery_plan.cpp. */
 
 #define reported roots[owner.reported_root]
 

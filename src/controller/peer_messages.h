@@ -31,7 +31,7 @@ struct PeerState {
 
     ControllerRole role = ControllerRole::kStandby;
     Fitness fitness = Fitness::kUnavailable;
-    bool is_handing_over = false;  // Its shards must move to the peer, without a flush.
+    ControllerCapabilities capabilities;
     bool is_draining = false;
     Epoch view;                    // The view that the sender leads or follows, or zero.
     uint64_t catalog_version = 0;  // Every worker of the sender has this version or a later one.
@@ -43,8 +43,7 @@ struct PeerState {
     bool is_active() const { return role != ControllerRole::kStandby; }
     bool is_leader() const { return role == ControllerRole::kLeader; }
     bool operator==(const PeerState&) const = default;
-    VDARRAY_TAGGED_FIELDS(role, fitness, is_handing_over, is_draining, view, catalog_version, array_id,
-                          drive_group_count)
+    VDARRAY_TAGGED_FIELDS(role, fitness, capabilities, is_draining, view, catalog_version, array_id, drive_group_count)
 };
 
 struct ControllerReport {

@@ -29,7 +29,8 @@ DriveOptions DriveBucketAccess::observe_requests(const DriveOptions& options) {
 void DriveBucketAccess::complete_heartbeat(DriveHeartbeat::Reply& reply) {
     array_id_ = reply.array_id;
     has_controller_access_ = std::ranges::any_of(reply.controllers, [](const auto& controller) {
-        return controller && controller->presence.partial_fitness > Fitness::kBucketLost &&
+        return controller && controller->presence.capabilities.is_running &&
+               controller->presence.capabilities.bucket_access != BucketAccess::kLost &&
                controller->age < AccessMonitor::kProbeInterval;
     });
     reply.object_store = foreground_status_;

@@ -448,4 +448,13 @@ Task<> LogDevice::repair_metadata(Duration delay_per_shard) {
     metrics_.repaired_metadata_copies.Increment(repaired_count);
 }
 
+std::vector<RootSummary> LogDevice::list_roots() const {
+    std::vector<RootSummary> roots;
+    for (const auto& [id, shard] : shards_) {
+        if (const std::optional<Root>& root = shard.metadata.root)
+            roots.push_back({id, root->epoch, root->revision, root->checkpoint.flushed_sequence, root->members});
+    }
+    return roots;
+}
+
 }  // namespace vdarray

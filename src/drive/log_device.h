@@ -79,6 +79,7 @@ public:
 
     // Oldest first.
     std::vector<ShardId> get_shards_to_flush() const;
+    std::vector<RootSummary> list_roots() const;
     // Asks for a flush of every record that the device now holds.
     void request_flush() { flush_position_ = writer_->get_head_position(); }
     // Reports that the durable write at `write_position` failed verification. Until the tail has passed it, a restart

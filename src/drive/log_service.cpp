@@ -242,6 +242,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .shards_to_flush = device_.get_shards_to_flush(),
                                 .local_disk = strips_.get_status(),
                                 .unerased_bytes = eraser_.get_remaining_bytes()};
+    if (request.lists_roots) reply.roots = device_.list_roots();
     if (request.presence) reply.refusals = directory_.list_refusals(now);
     for (size_t index = 0; index < kControllerCount; ++index) {
         if (const auto& received = presences_[index])

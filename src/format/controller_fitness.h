@@ -1,6 +1,8 @@
 #pragma once
 
 #include "common/codec.h"
+#include "common/types.h"
+#include "format/object_store_status.h"
 
 namespace vdarray {
 
@@ -26,7 +28,48 @@ struct Lateness {
     VDARRAY_FIELDS(late_percentage, cpu_wait_percentage, observed_peer_percentage)
 };
 
-// An ineligible controller serves only if its peer is ineligible too.
+// Whether the shards that a controller has on a drive group make progress, from best to worst.
+enum class LogProgressState : uint8_t {
+    kNormal,       // Also if it has none.
+    kWaiting,      // For space, a flush, a replay, a read or an admission.
+    kHung,         // Neither failed drives nor a lack of space explain why log writes do not finish.
+    kNeedsDrives,  // For drives that the controller does not reach.
+};
+
+// What a controller can do with the logs on one drive group, or with the catalog's log.
+struct LogCapability {
+    uint8_t usable_slots = 0;             // Every thread reaches these drives, and their log devices are not hung.
+    bool can_acquire = false;             // A takeover would find its quorum, except for `blocked_shards`.
+    bool can_commit = false;              // Every log would then accept writes without first admitting a drive.
+    std::vector<ShardId> blocked_shards;  // In ascending order. Empty unless `can_acquire`.
+    LogProgressState progress = LogProgressState::kNormal;
+
+    bool operator==(const LogCapability&) const = default;
+    VDARRAY_TAGGED_FIELDS(usable_slots, can_acquire, can_commit, blocked_shards, progress)
+};
+
+// What a controller publishes as its input to the failover policy.
+struct ControllerCapabilities {
+    bool is_running = false;  // All its threads run, and it has not refused the array's logs.
+    LogCapability catalog;
+    std::vector<LogCapability> drive_groups;
+    BucketAccess bucket_access = BucketAccess::kUntested;  // Whether it can flush, on any drive group.
+    bool has_single_path_host = false;        // An NVMe host has no path to the peer, although the peer serves.
+    bool is_peer_address_unverified = false;  // It has clients, and none is known to reach the peer's new address.
+
+    // The remaining members are earlier results of the policy, after the hysteresis.
+    bool is_handing_over = false;  // Its peer has better access to the bucket.
+    bool is_slow = false;
+    bool is_recovering = false;  // The failback delay of a hand-over has not passed.
+    bool has_yielded = false;    // It has just entered standby so that its peer can lead.
+
+    bool has_only_path() const { return has_single_path_host || is_peer_address_unverified; }
+    bool operator==(const ControllerCapabilities&) const = default;
+    VDARRAY_TAGGED_FIELDS(is_running, catalog, drive_groups, bucket_access, has_single_path_host,
+                          is_peer_address_unverified, is_handing_over, is_slow, is_recovering, has_yielded)
+};
+
+// An ineligible controller gets only the shards that its peer cannot serve.
 constexpr bool is_eligible(Fitness fitness) { return fitness >= Fitness::kBucketLost; }
 
 }  // namespace vdarray

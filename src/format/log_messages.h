@@ -22,19 +22,17 @@ struct ShardPromise {
 // What a controller says about itself, for its peer to read through the drives.
 struct ControllerPresence {
     Fitness fitness = Fitness::kUnavailable;
-    Fitness partial_fitness = Fitness::kUnavailable;  // Ignores all drive groups but the catalog's.
-    bool is_handing_over = false;                     // Its peer has better access to the bucket.
-    bool is_active = false;                           // It serves clients, or is acquiring the catalog in order to.
-    std::vector<uint8_t> reachable_slots;             // See ControllerStatus.
-    Epoch last_view;                                  // See NodeIdentity.
+    ControllerCapabilities capabilities;
+    bool is_active = false;  // It serves clients, or is acquiring the catalog in order to.
+    Epoch last_view;         // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
     bool has_recent_fault = false;   // It is active, and has just been paused or cut off from the catalog's drives.
     bool may_write_beacons = false;  // See ForkDetector.
     bool has_detected_fork = false;  // Another process keeps replacing its beacon.
 
-    VDARRAY_TAGGED_FIELDS(fitness, partial_fitness, lateness, is_handing_over, is_active, has_recent_fault,
-                          reachable_slots, last_view, node, may_write_beacons, has_detected_fork)
+    VDARRAY_TAGGED_FIELDS(fitness, capabilities, lateness, is_active, has_recent_fault, last_view, node,
+                          may_write_beacons, has_detected_fork)
 };
 
 struct ObservedPresence {
@@ -79,6 +77,17 @@ struct LocalDiskStatus {
                           foreign_strip_count, audit_number, bucket_identity, verification, write_error)
 };
 
+// The part of a drive's root of one shard that shows which drives a takeover needs.
+struct RootSummary {
+    ShardId shard = 0;
+    Epoch epoch;
+    uint64_t revision = 0;
+    Sequence flushed_sequence = 0;
+    std::array<Member, kDriveGroupSize> members;
+
+    VDARRAY_TAGGED_FIELDS(shard, epoch, revision, flushed_sequence, members)
+};
+
 // Answered at once. The first request on every connection.
 struct DriveHeartbeat {
     static constexpr MessageType kType = MessageType::kDriveHeartbeat;
@@ -100,18 +109,20 @@ struct DriveHeartbeat {
         std::array<std::optional<ObservedPresence>, kControllerCount> controllers;
         LocalDiskStatus local_disk;
         ObjectStoreStatus object_store;
-        uint64_t unerased_bytes = 0;  // 0 once this process has fulfilled `must_erase_free_space`.
+        uint64_t unerased_bytes = 0;     // 0 once this process has fulfilled `must_erase_free_space`.
+        std::vector<RootSummary> roots;  // Empty unless `lists_roots`.
 
         VDARRAY_TAGGED_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, log_durable_position,
                               device_id, has_copied_catalog, uptime, is_log_hung, shards_to_flush, refusals,
-                              controllers, local_disk, object_store, unerased_bytes)
+                              controllers, local_disk, object_store, unerased_bytes, roots)
     };
 
     ControllerIndex controller = 0;
     std::optional<ControllerPresence> presence;  // Sent by one connection per controller.
     bool must_erase_free_space = false;          // True during PlaintextStage::kInFreeSpace.
+    bool lists_roots = false;
 
-    VDARRAY_TAGGED_FIELDS(controller, presence, must_erase_free_space)
+    VDARRAY_TAGGED_FIELDS(controller, presence, must_erase_free_space, lists_roots)
 };
 
 struct ShardEpoch {

@@ -225,6 +225,17 @@ bool has_later_restorable_record(const FenceReports& reports, const Root& root, 
     return is_found;
 }
 
+bool has_fence_quorum(const std::array<Member, kDriveGroupSize>& members,
+                      const std::array<Member, kDriveGroupSize>& drives) {
+    FenceReports reports;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if (!drives[slot].is_vacant()) reports[slot] = FenceReport{drives[slot]};
+    }
+    RecoveryPlan plan;
+    plan.root.members = members;
+    return find_fence_quorum(reports, /*is_forced=*/false, plan).ok();
+}
+
 void truncate_log(RecoveryPlan& plan, Sequence last_sequence) {
     plan.holders.slots.resize(last_sequence + 1 - plan.holders.first_sequence);
     plan.commit_sequence = std::min(plan.commit_sequence, last_sequence);

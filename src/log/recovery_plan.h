@@ -47,6 +47,11 @@ SlotMask find_next_record_holders(const FenceReports& reports, const Root& root)
 // True if a record that `root` assigns after `sequence` has enough fragments in `reports`.
 bool has_later_restorable_record(const FenceReports& reports, const Root& root, Sequence sequence);
 
+// True if an unforced takeover of a root with `members` finds its quorum among `drives`, which is vacant for a slot
+// that does not answer.
+bool has_fence_quorum(const std::array<Member, kDriveGroupSize>& members,
+                      const std::array<Member, kDriveGroupSize>& drives);
+
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
 // With `is_forced`, restarted drives stand for members although some slots have not replied, and the log can end
 // at a record that damaged devices may have lost. If every slot has replied, even at a committed one.

@@ -58,12 +58,6 @@ public:
     std::optional<Failure> find_repeated_failure() const;
     // Why the last attempt that timed out did so.
     const ShardOutage& get_outage() const { return outage_; }
-    // True if the last attempt reached too few members, and no other controller can have admitted any of the drives
-    // that respond now. Only for the catalog, whose epoch the drives report.
-    bool lacks_catalog_members(const DriveGroup& drives) const;
-    // After such an attempt, reads the drives' roots. lacks_catalog_members is false while a later root has a vacant
-    // slot, if that lowers the fence quorum to the members that respond.
-    Task<> check_vacant_slots(DriveGroup& drives);
     // The highest view that a drive has reported in a rejection.
     Epoch get_highest_view() const { return highest_view_; }
     // The highest epoch that this instance did not choose, in any root that an attempt has seen.
@@ -78,14 +72,6 @@ private:
         uint64_t accepted_loss_time_ms = 0;
     };
 
-    // An attempt that fenced kFenceQuorum or more drives, of which too few were members.
-    struct InsufficientFence {
-        Epoch epoch;
-        std::array<Member, kDriveGroupSize> drives;  // Vacant for a silent drive.
-        SlotMask non_member_slots = 0;
-        bool is_quorum_lowered = false;  // By the last check_vacant_slots.
-    };
-
     // Also sets `outage_` and `unaccepted_restart_`.
     Task<RestartVerdict> request_verdict(RestartQuery query);
 
@@ -93,9 +79,8 @@ private:
     ControllerIdentity controller_;
     ShardId shard_;
     RestartCheck check_restart_;
-    std::optional<RestartQuery> unaccepted_restart_;       // It ended the last attempt.
-    std::optional<Epoch> last_view_;                       // Of the last attempt.
-    std::optional<InsufficientFence> insufficient_fence_;  // Of the last attempt.
+    std::optional<RestartQuery> unaccepted_restart_;  // It ended the last attempt.
+    std::optional<Epoch> last_view_;                  // Of the last attempt.
     std::weak_ptr<const Attempt*> running_attempt_;
     std::optional<std::array<Member, kDriveGroupSize>> drives_at_last_timeout_;  // Vacant for a silent drive.
     uint32_t highest_counter_ = 0;

@@ -16,6 +16,23 @@ constexpr size_t kMaxOutageUploadCount = kWideSegmentWidth;
 // A drive waits for a hung deletion until object_store.request_timeout, while its segments count as stored.
 constexpr Duration kDeletionRepeatInterval = 3s;
 constexpr int kMaxDeletionRepetitionCount = 4;
+constexpr Duration kReconnectionCheckInterval = 2s;
+
+// Returns once a drive that was bypassed has recovered and stored `strip`. An owner without the bucket needs that to
+// finish the flush after which it admits the drive, and so lets its peer acquire the shard.
+Task<> delegate_after_reconnection(DriveLink& link, StripKey key, Buffer strip) {
+    for (int remaining_attempt_count = 1;;) {
+        // The first request to a drive that has just started can fail.
+        if (link.get_state() == DriveLink::State::kUnavailable) remaining_attempt_count = 2;
+        co_await sleep_for(kReconnectionCheckInterval);
+        if (!link.has_recovered() || remaining_attempt_count == 0) continue;
+        --remaining_attempt_count;
+        const Promise<bool> outcome;
+        DriveCall call(link, WriteStrip{key}, strip, strip.size(),
+                       [outcome](std::optional<Buffer> reply) { outcome.set_value(reply.has_value()); });
+        if (co_await outcome.get_future()) co_return;
+    }
+}
 
 }  // namespace
 
@@ -44,7 +61,9 @@ Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
 Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, DriveGroupDeadline& deadline) {
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
-        if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip, nullptr);
+        if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot))
+            co_await await_either(change_object(key, strip, nullptr),
+                                  delegate_after_reconnection(*links_[key.drive], key, strip));
     }
     deadline.record_completion();
 }

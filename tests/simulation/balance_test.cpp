@@ -118,9 +118,12 @@ void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, Sepa
 
         denials.clear();
         EXPECT_TRUE(context.wait_until([&] { return hold.get_task_count() == 0; }, 30s));
+        scenario.expect_recovery();  // The denial has also caused a hand-over, and balancing waits for the failback.
         const auto are_separated = [&] {
             const std::vector<ShardStatus> shards = scenario.get_status(0).value().shards;
-            return is_separated(shards[0], shards[4]) ? "" : "shards 0 and 4 have not been separated";
+            return shards[0].owner && shards[4].owner && is_separated(shards[0], shards[4])
+                       ? ""
+                       : "shards 0 and 4 have not been separated";
         };
         scenario.expect_within("balance", 10s, are_separated);
     };

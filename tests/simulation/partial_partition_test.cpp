@@ -242,8 +242,8 @@ TEST(PartialPartitionTest, ControllerWithFiveCatalogMembersLeadsAlthoughItsPeerR
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }
 
-// Expected failure: see journal/hand-over-repeats-without-peer-link.md.
-TEST(PartialPartitionTest, ExpectedFailureLeaderWithoutBucketOrPeerLinkKeepsShardsThatItsPeerCannotAcquire) {
+// Controller 0 could acquire the catalog, but reaches only 4 members of the data shards.
+TEST(PartialPartitionTest, LeaderWithoutBucketOrPeerLinkKeepsShardsThatItsPeerCannotAcquire) {
     const auto steps = [](Script& script) {
         script.partition(0, {0, 3});
         script.wait_for(2s);
@@ -256,11 +256,16 @@ TEST(PartialPartitionTest, ExpectedFailureLeaderWithoutBucketOrPeerLinkKeepsShar
         script.wait_for(15s);
         std::set<Epoch> views;
         for (int count = 0; count < 30; ++count) {
-            const ShardStatus catalog_shard = script.scenario.get_status(1).value().catalog_shard;
-            if (catalog_shard.owner) views.insert(catalog_shard.epoch);
+            const ArrayStatus status = script.scenario.get_status(1).value();
+            ASSERT_EQ(status.catalog_shard.owner, 1);
+            for (const ShardStatus& shard : status.shards) {
+                EXPECT_EQ(shard.owner, 1);
+                EXPECT_EQ(shard.problem, "");
+            }
+            views.insert(status.catalog_shard.epoch);
             script.wait_for(1s);
         }
-        EXPECT_GT(views.size(), 2);
+        EXPECT_EQ(views.size(), 1);
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt);
 }

@@ -213,9 +213,8 @@ TEST(SlowLinkTest, ExpectedFailureSlowControllerWithTheOnlyBucketAccessResumesWr
     expect_progress_violation(steps, make_small_log_run_options);
 }
 
-// Expected failure: see journal/yield-to-a-duplicate-without-paths.md.
-TEST(SlowLinkTest, ExpectedFailureSlowControllerKeepsTheHostsThatHaveNoPathToItsNewPeer) {
-    expect_progress_violation([](Script& script) {
+TEST(SlowLinkTest, SlowControllerKeepsTheHostsThatHaveNoPathToItsNewPeer) {
+    const auto steps = [](Script& script) {
         script.crash_controller(0);
         start_extra_controller(script.scenario, 0, nullptr);
         script.wait_for(3s);
@@ -224,7 +223,9 @@ TEST(SlowLinkTest, ExpectedFailureSlowControllerKeepsTheHostsThatHaveNoPathToIts
         script.scenario.expect_progress();
         script.context.network.set_interface_faults("controller-1", {});
         script.injector.heal_all();
-    });
+    };
+    for (uint64_t seed = 1; seed <= 20; ++seed)
+        EXPECT_EQ(run_seed(seed, make_loaded_run_options(steps)).violation, std::nullopt) << "seed " << seed;
 }
 
 }  // namespace

@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/failure_timer.h"
 #include "common/mutation.h"
 #include "controller/control_plane/deletion_service.h"
-#include "controller/control_plane/election.h"
 #include "controller/control_plane/encryption_service.h"
 #include "controller/control_plane/hold_service.h"
 #include "controller/control_plane/snapshot_service.h"
@@ -25,7 +23,6 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       on_fatal_error_(std::move(on_fatal_error)),
       bucket_access_(bucket_access),
       keys_(keys),
-      fitness_(config_.array),
       workers_(context),
       placement_(runtime.executor, context, workers_),
       drives_(runtime, config_, index_),
@@ -37,19 +34,19 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       registry_(runtime, config_, drives_, catalog_),
       log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_, catalog_.get_snapshot()),
-      speed_({runtime.executor, context, workers_, drives_, collector_}),
       fork_detector_(runtime.replace_object_store(unprotected_store), drives_),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
                        catalog_, fork_detector_),
       restarts_({runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_,
                  catalog_, fork_detector_}),
+      failover_({runtime.executor, context, workers_, drives_, collector_, bucket_access, catalog_.get_snapshot(),
+                 state_, peer_state_}),
       traffic_({runtime, context, peer_, collector_, catalog_.get_snapshot(), view_}),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {
     tasks_.spawn(run_roles());
     tasks_.spawn(run_health_checks());
-    tasks_.spawn(run_vacant_slot_checks());
     tasks_.spawn(run_balancing());
     tasks_.spawn(run_fill_measurement());
     tasks_.spawn(announce_catalog_versions());
@@ -70,8 +67,8 @@ Task<> Coordinator::run_roles() {
                                      (peer_state_->array_id == runtime_.directory->get_identity().array_id ||
                                       !is_rule_enabled(Rule::kRefuseOtherArray));
         if (is_peer_leading && view_ != Epoch{} && peer_state_->view > view_) enter_standby();
-        if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() && !should_yield_to_peer() &&
-            rejoin_backoff_.can_rejoin(runtime_.executor.get_time())) {
+        if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() &&
+            failover_.can_follow_peer()) {
             role_tasks_.spawn(follow_leader(peer_state_->view));
         } else {
             // With an outdated list of drives, this controller may never become eligible.
@@ -122,18 +119,16 @@ Task<> Coordinator::run_election_round(Instant start_time) {
                catalog_outage_.cause == OutageCause::kSilentDrives) {
         catalog_problem_.clear();  // It would hide the peer's more recent one.
     }
-    switch (choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited,
-                           count_reachable_drives(drives_.get_presence().reachable_slots, kCatalogDriveGroup),
-                           drives_.has_recent_fault(), state_.is_handing_over,
-                           is_eligible(fitness_.get_partial_fitness())})) {
-        case ElectionChoice::kStandBy:
-            co_return enter_standby();
-        case ElectionChoice::kLead:
-            co_await try_to_lead(survey);
-            if (leadership_) co_return;
-            break;
-        case ElectionChoice::kWait:
-            break;
+    const bool is_chosen = failover_.choose_leader(survey) == index_;
+    const bool is_peer_active = survey.peer && survey.peer->is_active;
+    const bool has_peer_fenced = survey.catalog_epoch > view_ && survey.catalog_epoch.get_controller() != index_;
+    if (view_ != Epoch{} && is_peer_active && (has_peer_fenced || (!is_chosen && has_waited)))
+        co_return enter_standby();
+    // A controller that has clients goes before one that has none, and must stand by before the other one starts.
+    const bool should_lead = view_ == Epoch{} ? is_chosen && !is_peer_active : is_chosen || !is_peer_active;
+    if (should_lead && survey.has_catalog_quorum && survey.catalog_epoch != Epoch{}) {
+        co_await try_to_lead(survey);
+        if (leadership_) co_return;
     }
     // The random part keeps two controllers from fencing each other in step.
     const Duration interval = config_.array.heartbeat_interval / (has_waited ? 1 : 5);
@@ -286,8 +281,7 @@ Task<> Coordinator::follow_leader(Epoch view) {
 // The shards and clients of this controller continue after its role, until the election decides.
 Task<> Coordinator::keep_role() {
     while (pending_change_ == RoleChange::kNone) co_await changed_.wait();
-    if (session_state_ == SessionState::kFollowerAdmitted)
-        rejoin_backoff_.record_session_end(runtime_.executor.get_time());
+    if (has_session()) failover_.record_session_end();
     role_tasks_.cancel_all();
     restore_points_.reset();
     markers_.reset();
@@ -361,76 +355,39 @@ Task<> Coordinator::run_balancing() {
         std::vector<ShardStatus> shards = collector_.get_local_shards();
         shards.insert(shards.end(), peer_report->shards.begin(), peer_report->shards.end());
         leadership_->balance_controllers(shards);
-        std::array<ControllerReport, kControllerCount> reports;
-        reports[index_] = {{.reachable_slots = collector_.get_reachable_slots()}, collector_.get_local_shards()};
-        reports[1 - index_] = *peer_report;
-        // A takeover would wait for the same hung log devices, and stall the reads too.
-        const std::vector<DriveStatus> drives = drives_.get_statuses();
-        for (ControllerReport& report : reports) {
-            std::vector<SlotMask>& slots = report.controller.reachable_slots;
-            for (size_t drive = 0; drive < std::min(drives.size(), slots.size() * kDriveGroupSize); ++drive) {
-                if (drives[drive].report.is_log_hung)
-                    slots[drive / kDriveGroupSize] &= ~get_slot_bit(drive % kDriveGroupSize);
-            }
-        }
-        leadership_->resolve_stalls(reports, interval);
     }
 }
 
 Task<> Coordinator::run_health_checks() {
-    // Drives have been silent for array.failure_timeout before this starts. It only has to last until the peer has
-    // noticed a failure of the same drives.
-    FailureTimer standby_timer(config_.array, config_.array.failure_timeout / 2);
-    Instant ineligible_until;
-    bool was_peer_slow = false;  // The drives still say so just after a recovered peer has joined.
     while (true) {
-        const Instant previous_time = runtime_.executor.get_time();
         co_await sleep_for(config_.array.heartbeat_interval);
-        const Instant now = runtime_.executor.get_time();
         const DriveSurvey survey = drives_.get_last_survey();
         apply_survey(survey);
         stop_if_logs_are_stale();
-        assess_fitness(/*may_serve=*/now >= ineligible_until && stale_log_problem_.empty() &&
-                       !is_unable_to_replace_peer());
-        const bool has_controller_failed = now - previous_time > config_.array.failure_timeout / 2 ||
-                                           !is_eligible(state_.fitness) || !survey.peer ||
-                                           !is_eligible(survey.peer->fitness);
-        if (has_controller_failed || survey.peer->is_handing_over) rejoin_backoff_ = {};
+        const FailoverMonitor::Assessment assessment =
+            failover_.assess_controller({.has_view = view_ != Epoch{},
+                                         .has_session = has_session(),
+                                         .has_refused_logs = !stale_log_problem_.empty(),
+                                         .catalog_shard = get_catalog_progress()});
+        change_state([&](PeerState& state) {
+            state.capabilities = assessment.capabilities;
+            state.fitness = classify_fitness(assessment.capabilities);
+        });
+        update_leadership();
+        const bool should_relay =
+            peer_state_ && (state_.capabilities.is_handing_over ||
+                            (state_.fitness == Fitness::kRecovering && peer_state_->fitness == Fitness::kFit));
+        catalog_store_.set_relaying(should_relay && is_rule_enabled(Rule::kRelayCatalogCopy));
         if (state_.view != Epoch{} && survey.catalog_epoch > state_.view) end_role();
-        // A slow controller's own close of the connection can take long to arrive. Seven drives relay its fitness.
-        const bool is_peer_slow = survey.peer && survey.peer->fitness == Fitness::kSlow;
-        const bool has_peer_yielded = !std::exchange(was_peer_slow, is_peer_slow) && is_peer_slow;
-        if (has_peer_yielded && session_state_ == SessionState::kFollowerAdmitted) end_role();
-        if (state_.fitness == Fitness::kSlow && view_ != Epoch{}) on_view_superseded(view_);
-
-        // Such a controller can confirm no reply, and may not learn of a new view.
-        const bool is_isolated =
-            count_slots(drives_.get_catalog_drive_group().get_responding_slots()) < kWriteQuorum && !peer_state_;
-        // A hand-over needs the catalog, which only the peer can acquire.
-        const bool is_waiting_for_bucket = state_.is_handing_over && !catalog_problem_.empty() &&
-                                           catalog_outage_.cause == OutageCause::kUnverifiedLogs;
-        const bool should_stand_by =
-            view_ != Epoch{} &&
-            (is_isolated || is_waiting_for_bucket || should_yield_to_peer() || is_catalog_stalled_by_partition() ||
-             (is_stalled_by_partition() && can_peer_acquire_served_shards()));
-        if (session_state_ == SessionState::kFollowerAdmitted) slots_at_last_yield_ = {};
-        standby_timer.count_interval();
-        if (!should_stand_by) standby_timer.restart();
-        if (!standby_timer.has_expired()) continue;
-        // Standing by hides the stall, so the peer needs time to take over before this controller competes again.
-        if (is_stalled_by_partition()) {
-            ineligible_until = now + 2 * config_.array.failure_timeout;
-            slots_at_last_yield_ = {collector_.get_reachable_slots(), get_peer_reachable_slots()};
-        }
-        on_view_superseded(view_);
+        if (assessment.has_peer_yielded && has_session()) end_role();
+        if (assessment.must_stand_by) on_view_superseded(view_);
     }
 }
 
-Task<> Coordinator::run_vacant_slot_checks() {
-    while (true) {
-        co_await sleep_for(config_.array.failure_timeout);
-        if (!state_.is_active()) co_await catalog_takeover_.check_vacant_slots(drives_.get_catalog_drive_group());
-    }
+ShardStatus Coordinator::get_catalog_progress() const {
+    const ShardLog* log = catalog_.get_log();
+    if (log == nullptr) return {.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_};
+    return {.shard = kCatalogShard, .owner = index_, .problem = log->describe_stall(), .outage = log->get_outage()};
 }
 
 // The other drive groups can have been reverted too, and have lost unflushed writes, which the bucket cannot show.
@@ -444,162 +401,20 @@ void Coordinator::stop_if_logs_are_stale() {
     on_view_superseded(view_);
 }
 
-void Coordinator::assess_fitness(bool may_serve) {
-    bucket_access_.set_array_id(catalog_.get_snapshot() ? catalog_.get_snapshot()->array_id
-                                                        : drives_.get_last_survey().array_id);
-    const std::vector<SlotMask> reachable_slots = collector_.get_reachable_slots();
-    drives_.set_reachable_slots(reachable_slots);
-    const auto has_fence_quorum = [](SlotMask slots) { return count_slots(slots) >= kFenceQuorum; };
-    const bool is_partly_available = may_serve && has_fence_quorum(reachable_slots[kCatalogDriveGroup]) &&
-                                     collector_.are_workers_running() && !is_stalled_by_partition();
-    const ControllerPresence peer = drives_.get_last_survey().peer.value_or(ControllerPresence{});
-    fitness_.add_observation(
-        {.is_available = is_partly_available && std::ranges::all_of(reachable_slots, has_fence_quorum),
-         .bucket_access = bucket_access_.get_status().access,
-         .peer_fitness = get_peer_fitness(),
-         .lateness = speed_.get_lateness(),
-         .peer_lateness = peer.lateness,
-         .has_passed_load_test = speed_.has_passed_load_test(),
-         .is_partly_available = is_partly_available,
-         .peer_partial_fitness = peer.partial_fitness,
-         .was_recently_late = speed_.was_recently_late(),
-         .may_be_catching_up = speed_.may_be_catching_up()});
-    drives_.set_partial_fitness(fitness_.get_partial_fitness());
-    Lateness lateness = speed_.get_lateness();
-    lateness.observed_peer_percentage = peer.lateness.late_percentage;
-    drives_.set_lateness(lateness);
-    if (is_eligible(get_peer_fitness())) speed_.record_peer_lateness(peer.lateness);
-    speed_.set_load_test_enabled(fitness_.get_fitness() == Fitness::kSlow &&
-                                 is_rule_enabled(Rule::kTestSpeedBeforeFailback));
-    change_state([this](PeerState& state) {
-        state.fitness = fitness_.get_fitness();
-        state.is_handing_over = fitness_.is_handing_over();
-    });
-    const bool has_yielded =
-        state_.is_handing_over || (state_.fitness == Fitness::kRecovering && get_peer_fitness() == Fitness::kFit);
-    catalog_store_.set_relaying(has_yielded && peer_state_ && is_rule_enabled(Rule::kRelayCatalogCopy));
-}
-
-Fitness Coordinator::get_peer_fitness() const {
-    return peer_state_ ? peer_state_->fitness : drives_.get_last_survey().peer.value_or(ControllerPresence{}).fitness;
-}
-
-std::vector<SlotMask> Coordinator::get_peer_reachable_slots() const {
-    if (const auto peer = drives_.get_last_survey().peer) return peer->reachable_slots;
-    const std::optional<ControllerReport>& report = collector_.get_peer_report();
-    return report ? report->controller.reachable_slots : std::vector<SlotMask>();
-}
-
-bool Coordinator::does_peer_reach_awaited_drives(size_t drive_group, const ShardOutage& outage) const {
-    const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
-    return outage.cause == OutageCause::kSilentDrives &&
-           count_reachable_drives(peer_slots, drive_group) >= kFenceQuorum &&
-           (peer_slots[drive_group] & outage.silent_slots & ~collector_.get_reachable_slots()[drive_group]) != 0;
-}
-
-// The peer would yield to an eligible controller, whose takeover would fail again. A connected, eligible leader does
-// not yield, and only an eligible controller follows it.
-bool Coordinator::is_unable_to_replace_peer() const {
-    if (peer_state_ && is_eligible(peer_state_->fitness)) return false;
-    return drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_active &&
-           catalog_takeover_.lacks_catalog_members(drives_.get_catalog_drive_group());
-}
-
-// A fence quorum of responding drives is not enough if some of them are blank or have restarted.
-bool Coordinator::is_catalog_stalled_by_partition() const {
-    const ShardLog* log = catalog_.get_log();
-    if (log != nullptr ? log->describe_stall().empty() : catalog_problem_.empty()) return false;
-    // The problem is then that of an earlier election.
-    if (!state_.is_active() && drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_active) return false;
-    if (does_peer_reach_awaited_drives(kCatalogDriveGroup, log != nullptr ? log->get_outage() : catalog_outage_))
-        return true;
-    const size_t peer_count = count_reachable_drives(get_peer_reachable_slots(), kCatalogDriveGroup);
-    return peer_count >= kFenceQuorum &&
-           peer_count > count_reachable_drives(collector_.get_reachable_slots(), kCatalogDriveGroup);
-}
-
-// Within a session, the leader moves only the stalled shards. A controller without a catalog also watches the drive
-// groups that its configuration lists for a later expansion, so only those that both watch are compared.
-bool Coordinator::is_stalled_by_partition() const {
-    if (is_catalog_stalled_by_partition()) return true;
-    const auto is_stalled = [this](const ShardStatus& shard) {
-        return shard.is_stalled(config_.array.failure_timeout);
-    };
-    const Fitness peer_partial_fitness = drives_.get_last_survey().peer.value_or(ControllerPresence{}).partial_fitness;
-    if (session_state_ == SessionState::kFollowerAdmitted ||
-        !is_eligible(std::max(get_peer_fitness(), peer_partial_fitness)) ||
-        std::ranges::none_of(collector_.get_local_shards(), is_stalled)) {
-        return false;
-    }
-    const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
-    const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
-    int peer_advantage = 0;
-    for (size_t drive_group = 0; drive_group < std::min(own_slots.size(), peer_slots.size()); ++drive_group) {
-        peer_advantage += std::popcount(peer_slots[drive_group]) - std::popcount(own_slots[drive_group]);
-    }
-    const auto can_only_peer_acquire = [&](const ShardStatus& shard) {
-        const size_t drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
-        return !shard.problem.empty() && count_reachable_drives(peer_slots, drive_group) == kDriveGroupSize &&
-               count_reachable_drives(own_slots, drive_group) < kDriveGroupSize;
-    };
-    // The peer's drives can be insufficient too, so it gets one attempt per partition.
-    const auto may_peer_acquire = [&](const ShardStatus& shard) {
-        const size_t drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
-        return !shard.problem.empty() && does_peer_reach_awaited_drives(drive_group, shard.outage) &&
-               slots_at_last_yield_ != std::pair(own_slots, peer_slots);
-    };
-    if (std::ranges::any_of(collector_.get_local_shards(), may_peer_acquire)) return true;
-    return is_eligible(get_peer_fitness()) &&
-           (peer_advantage > 0 || std::ranges::any_of(collector_.get_local_shards(), can_only_peer_acquire));
-}
-
-// Without a connection between the controllers only one of them can serve, so a hand-over needs an election.
-bool Coordinator::should_yield_to_peer() const {
-    const bool needs_election = state_.is_handing_over && !peer_state_;
-    if (is_eligible(get_peer_fitness()) && !is_eligible(state_.fitness)) return true;
-    return needs_election && can_peer_acquire_served_shards();
-}
-
-// A drive group that is down makes both controllers ineligible, so their fitness does not show this.
-bool Coordinator::can_peer_acquire_served_shards() const {
-    const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
-    const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
-    for (size_t drive_group = 0; drive_group < own_slots.size(); ++drive_group) {
-        if (count_slots(own_slots[drive_group]) >= kFenceQuorum &&
-            count_reachable_drives(peer_slots, drive_group) < kFenceQuorum)
-            return false;
-    }
-    // A drive that only the peer reaches may be a member.
-    return std::ranges::all_of(collector_.get_local_shards(), [&](const ShardStatus& shard) {
-        const size_t drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
-        return !shard.problem.empty() || count_reachable_drives(own_slots, drive_group) < kFenceQuorum ||
-               count_slots(peer_slots[drive_group] & (shard.live_member_mask | ~own_slots[drive_group])) >=
-                   kFenceQuorum;
-    });
-}
-
 void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
     const PeerState previous = state_;
     edit(state_);
     if (state_ == previous) return;
     if (state_.view != Epoch{}) runtime_.directory->set_last_view(state_.view);
     peer_.send(state_);
-    if (state_.fitness != previous.fitness || state_.is_active() != previous.is_active() ||
-        state_.is_handing_over != previous.is_handing_over) {
-        drives_.set_presence({.fitness = state_.fitness,
-                              .partial_fitness = fitness_.get_partial_fitness(),
-                              .is_handing_over = state_.is_handing_over,
-                              .is_active = state_.is_active(),
-                              .reachable_slots = collector_.get_reachable_slots(),
-                              .lateness = speed_.get_lateness()});
-    }
+    drives_.set_presence(state_.fitness, state_.capabilities, state_.is_active());
     update_leadership();
 }
 
 void Coordinator::update_leadership() {
     if (leadership_)
-        leadership_->set_controller_states(
-            state_, session_state_ == SessionState::kFollowerAdmitted ? peer_state_ : std::nullopt);
+        leadership_->set_failover_input(failover_.make_input(has_session()),
+                                        peer_state_ ? peer_state_->drive_group_count : 0);
 }
 
 void Coordinator::on_session_failure(Epoch view) {

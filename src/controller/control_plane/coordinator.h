@@ -10,12 +10,11 @@
 #include "controller/control_plane/controller_node.h"
 #include "controller/control_plane/drive_registry.h"
 #include "controller/control_plane/event_exchange.h"
+#include "controller/control_plane/failover/failover_monitor.h"
 #include "controller/control_plane/fill_rate_meter.h"
-#include "controller/control_plane/fitness_assessor.h"
 #include "controller/control_plane/key_manager.h"
 #include "controller/control_plane/leadership.h"
 #include "controller/control_plane/object_store_relay.h"
-#include "controller/control_plane/rejoin_backoff.h"
 #include "controller/control_plane/restart_verifier.h"
 #include "controller/control_plane/restore_point_publisher.h"
 #include "controller/control_plane/speed_monitor.h"
@@ -102,17 +101,9 @@ private:
     Task<> run_fill_measurement();
     Task<> run_balancing();
     Task<> run_health_checks();
-    Task<> run_vacant_slot_checks();
     void stop_if_logs_are_stale();
-    void assess_fitness(bool may_serve);
-    Fitness get_peer_fitness() const;
-    std::vector<SlotMask> get_peer_reachable_slots() const;
-    bool is_unable_to_replace_peer() const;
-    bool is_catalog_stalled_by_partition() const;
-    bool is_stalled_by_partition() const;
-    bool does_peer_reach_awaited_drives(size_t drive_group, const ShardOutage& outage) const;
-    bool should_yield_to_peer() const;
-    bool can_peer_acquire_served_shards() const;
+    ShardStatus get_catalog_progress() const;
+    bool has_session() const { return session_state_ == SessionState::kFollowerAdmitted; }
     void change_state(const std::function<void(PeerState&)>& edit);
     void update_leadership();
 
@@ -123,7 +114,6 @@ private:
     std::function<void(Status)> on_fatal_error_;
     AccessMonitor& bucket_access_;
     KeyManager& keys_;
-    FitnessAssessor fitness_;
     WorkerPool workers_;
     ShardPlacement placement_;
     DriveWatcher drives_;
@@ -134,7 +124,6 @@ private:
     DriveRegistry registry_;
     LogMover log_mover_;
     StatusCollector collector_;
-    SpeedMonitor speed_;
     FillRateMeter fill_rates_{runtime_.executor};
     ForkDetector fork_detector_;
     BucketVerifier bucket_verifier_;
@@ -146,17 +135,15 @@ private:
     Epoch session_view_;                   // Zero unless a session has begun on this side.
     SessionState session_state_ = SessionState::kNone;
     RoleChange pending_change_ = RoleChange::kNone;
-    RejoinBackoff rejoin_backoff_;
     Instant reported_force_deadline_;  // Of the last forced takeover that the peer knows of.
     bool are_ports_open_ = false;
     std::vector<ArrayId> running_source_ids_;
     std::string catalog_problem_;
     ShardOutage catalog_outage_;
-    // The reachable slots of this controller and of its peer when it last yielded for a stall, since the last session.
-    std::pair<std::vector<SlotMask>, std::vector<SlotMask>> slots_at_last_yield_;
     std::string stale_log_problem_;  // Once it is set, this process stays in standby.
     Condition changed_;
 
+    FailoverMonitor failover_;
     TrafficCollector traffic_;
     EventExchange event_exchange_{peer_};
     std::optional<Leadership> leadership_;

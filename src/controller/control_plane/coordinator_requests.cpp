@@ -141,8 +141,8 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     controller.traffic = traffic_.get_status();
     controller.fitness = state_.fitness;
     controller.reachable_slots = collector_.get_reachable_slots();
-    controller.late_percentage = speed_.get_lateness().late_percentage;
-    controller.failback_delay = fitness_.get_failback_delay();
+    controller.late_percentage = failover_.get_lateness().late_percentage;
+    controller.failback_delay = failover_.get_failback_delay();
     controller.object_store = bucket_access_.get_status();
     report.is_balanced = leadership_ && leadership_->is_balanced() &&
                          (session_state_ == SessionState::kFollowerAdmitted || !peer_state_);

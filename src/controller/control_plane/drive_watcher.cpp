@@ -32,7 +32,8 @@ bool DriveWatcher::has_recent_fault() const {
 void DriveWatcher::set_drive_group_count(size_t count) {
     while (drive_groups_.size() < count) {
         drive_groups_.push_back(
-            std::make_unique<DriveGroup>(runtime_, config_, drive_groups_.size(), [this] { return make_heartbeat(); }));
+            std::make_unique<DriveGroup>(runtime_, config_, drive_groups_.size(),
+                                         [this, index = drive_groups_.size()] { return make_heartbeat(index); }));
     }
     drive_groups_.resize(count);
 }
@@ -48,13 +49,20 @@ void DriveWatcher::record_refusal_to_start(size_t drive, std::string cause) {
         std::move(cause), get_drive_group(drive / kDriveGroupSize).get_connection_number(drive % kDriveGroupSize)};
 }
 
-void DriveWatcher::set_presence(ControllerPresence presence) {
-    presence_ = presence;
-    get_catalog_drive_group().send_heartbeats();
+void DriveWatcher::set_presence(Fitness fitness, const ControllerCapabilities& capabilities, bool is_active) {
+    const bool is_urgent = fitness != presence_.fitness || is_active != presence_.is_active ||
+                           capabilities.is_handing_over != presence_.capabilities.is_handing_over;
+    presence_.fitness = fitness;
+    presence_.capabilities = capabilities;
+    presence_.is_active = is_active;
+    if (is_urgent) get_catalog_drive_group().send_heartbeats();
 }
 
-DriveHeartbeat DriveWatcher::make_heartbeat() const {
+DriveHeartbeat DriveWatcher::make_heartbeat(size_t drive_group) const {
     DriveHeartbeat heartbeat{controller_, presence_};
+    // With all drives, a controller can acquire whatever its peer can.
+    const std::vector<LogCapability>& logs = presence_.capabilities.drive_groups;
+    heartbeat.lists_roots = drive_group >= logs.size() || logs[drive_group].usable_slots != kAllSlots;
     heartbeat.presence->has_recent_fault = has_recent_fault();
     heartbeat.presence->may_write_beacons = may_write_beacons_;
     heartbeat.presence->has_detected_fork = has_detected_fork_;
@@ -81,12 +89,13 @@ Task<DriveSurvey> DriveWatcher::take_survey() {
     TaskScope requests(co_await GetExecutor{});
     size_t open_count = kDriveGroupSize;
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        requests.spawn(forward_result(get_catalog_drive_group().call(slot, make_heartbeat()), [&, slot](auto response) {
-            if (response.ok()) reports[slot] = std::move(response->body);
-            reply_count += response.ok();
-            if (--open_count == 0) completion.set_value();
-            if (open_count == 0 || reply_count == kFenceQuorum) quorum.set_value();
-        }));
+        requests.spawn(forward_result(get_catalog_drive_group().call(slot, make_heartbeat(kCatalogDriveGroup)),
+                                      [&, slot](auto response) {
+                                          if (response.ok()) reports[slot] = std::move(response->body);
+                                          reply_count += response.ok();
+                                          if (--open_count == 0) completion.set_value();
+                                          if (open_count == 0 || reply_count == kFenceQuorum) quorum.set_value();
+                                      }));
     }
     co_await await_with_timeout(quorum.get_future(), config_.array.failure_timeout);
     co_await await_with_timeout(completion.get_future(), config_.array.heartbeat_interval / 10);

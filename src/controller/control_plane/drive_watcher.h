@@ -30,17 +30,14 @@ public:
     const NodeIdentity* find_process(size_t drive) const;
     // `cause` is the drive's problem until it responds.
     void record_refusal_to_start(size_t drive, std::string cause);
-    void set_presence(ControllerPresence presence);
+    // The drives get a change of the fitness, the activity or a hand-over at once, and others with the next heartbeat.
+    void set_presence(Fitness fitness, const ControllerCapabilities& capabilities, bool is_active);
     void set_erasure_required(bool is_required) { is_erasure_required_ = is_required; }
-    // These two replace that member of the presence, from the next heartbeat on.
-    void set_partial_fitness(Fitness fitness) { presence_.partial_fitness = fitness; }
     void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
-    void set_reachable_slots(std::vector<SlotMask> slots) { presence_.reachable_slots = std::move(slots); }
     void set_fork_detected(bool is_detected) { has_detected_fork_ = is_detected; }
     void announce_beacon_writes() { may_write_beacons_ = true; }
     // See ControllerPresence.
     bool has_recent_fault() const;
-    const ControllerPresence& get_presence() const { return presence_; }
 
     // From the last heartbeats, which are old if this thread was paused.
     DriveSurvey get_last_survey() const;
@@ -53,7 +50,7 @@ private:
 
     bool is_contact_overdue() const;
     Task<> run_contact_monitor();
-    DriveHeartbeat make_heartbeat() const;
+    DriveHeartbeat make_heartbeat(size_t drive_group) const;
     uint8_t find_highest_peer_lateness() const;
     DriveSurvey make_survey(const Reports& reports) const;
 

@@ -29,8 +29,6 @@ Leadership::Leadership(const Options& options)
       log_mover_(options.log_mover),
       get_status_(options.get_status),
       balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
-      failure_timeout_(options.config.array.failure_timeout),
-      stall_resolvers_(kMaxDriveCount / kDriveGroupSize, StallResolver(failure_timeout_)),
       placements_(catalog_.get_snapshot()->shard_count),
       tasks_(options.executor) {
     for (size_t shard = 0; shard < placements_.size(); ++shard) {
@@ -41,92 +39,35 @@ Leadership::Leadership(const Options& options)
     tasks_.spawn(log_mover_.run_retirements());
 }
 
-void Leadership::set_controller_states(const PeerState& leader, std::optional<PeerState> follower) {
-    if (leader == leader_ && follower == follower_) return;
-    leader_ = leader;
-    follower_ = follower;
+void Leadership::set_failover_input(FailoverInput input, size_t follower_drive_group_count) {
+    follower_drive_group_count_ = follower_drive_group_count;
+    if (input == input_) return;
+    input_ = std::move(input);
     states_changed_.notify_all();
 }
 
-ControllerIndex Leadership::choose_owner(ShardId shard) const {
-    if (!follower_) return controller_;
-    if (const std::optional<ControllerIndex> owner = find_required_owner(shard)) return *owner;
-    const Placement& placement = placements_[shard];
-    const ControllerIndex other = 1 - placement.owner;
-    const PeerState& source = get_state(placement.owner);
-    const PeerState& target = get_state(other);
-    if (target.is_handing_over) return placement.owner;
-    // Even to a drained controller, or to one that lacks another drive group, because the shard would stall here.
-    const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard);
-    if (source.is_handing_over && (is_eligible(target.fitness) || reachable_drive_groups_[other][group])) return other;
-    if (!is_eligible(target.fitness)) return placement.owner;
-    if (source.is_draining && target.is_draining) return controller_;
-    if (source.is_draining || target.is_draining) return source.is_draining ? other : placement.owner;
-    const bool can_move = target.fitness == Fitness::kFit && source.fitness >= Fitness::kUntested;
-    return can_move ? placement.preferred_owner : placement.owner;
-}
-
-std::optional<ControllerIndex> Leadership::find_required_owner(ShardId shard) const {
-    const StallResolver& resolver = stall_resolvers_[catalog_.get_snapshot()->topology.get_log_drive_group(shard)];
-    const std::optional<ControllerIndex> owner = resolver.get_owner();
-    return owner && (!get_state(*owner).is_handing_over || resolver.is_owner_irreplaceable()) ? owner : std::nullopt;
-}
-
-void Leadership::resolve_stalls(const std::array<ControllerReport, kControllerCount>& reports, Duration interval) {
-    if (!follower_) return;
-    const Topology& topology = catalog_.get_snapshot()->topology;
-    std::vector<StallResolver::Observations> observations(stall_resolvers_.size());
-    for (size_t index = 0; index < kControllerCount; ++index) {
-        const std::vector<SlotMask>& reachable_slots = reports[index].controller.reachable_slots;
-        for (size_t group = 0; group < std::min(reachable_slots.size(), observations.size()); ++group) {
-            observations[group][index].reachable_slots = reachable_slots[group];
-            const bool is_reachable = count_slots(reachable_slots[group]) >= kFenceQuorum;
-            if (reachable_drive_groups_[index][group] != is_reachable) states_changed_.notify_all();
-            reachable_drive_groups_[index][group] = is_reachable;
-        }
-    }
-    for (size_t index = 0; index < kControllerCount; ++index) {
-        for (const ShardStatus& shard : reports[index].shards) {
-            if (shard.shard >= placements_.size()) continue;
-            StallResolver::Observations& group_observations = observations[topology.get_log_drive_group(shard.shard)];
-            for (StallResolver::Observation& observation : group_observations) {
-                observation.reaches_members &=
-                    count_slots(shard.live_member_mask & observation.reachable_slots) >= kFenceQuorum;
-            }
-            if (!shard.is_stalled(failure_timeout_)) continue;
-            StallResolver::Observation& observation = group_observations[index];
-            observation.is_stalled = true;
-            observation.needs_other_drives |= !shard.problem.empty() &&
-                                              shard.outage.cause == OutageCause::kSilentDrives &&
-                                              (shard.outage.silent_slots & observation.reachable_slots) == 0;
-            observation.is_cause_unknown |= shard.problem.empty() && shard.wait.cause == WaitCause::kLogWrites;
-        }
-    }
-    for (size_t group = 0; group < topology.get_drive_group_count(); ++group) {
-        const std::optional<ControllerIndex> previous_owner = stall_resolvers_[group].get_owner();
-        const bool was_irreplaceable = stall_resolvers_[group].is_owner_irreplaceable();
-        stall_resolvers_[group].add_observations(observations[group], interval);
-        if (was_irreplaceable != stall_resolvers_[group].is_owner_irreplaceable()) states_changed_.notify_all();
-        const std::optional<ControllerIndex> owner = stall_resolvers_[group].get_owner();
-        if (owner == previous_owner) continue;
-        if (owner) spdlog::warn("drive group {} is stalled: moving its shards to controller index {}", group, *owner);
-        states_changed_.notify_all();
-    }
+// A leader without a follower keeps its shards until it stands by.
+FailoverDecision::Shard Leadership::get_decision(ShardId shard) const {
+    if (!has_follower()) return {controller_};
+    FailoverInput input = input_;
+    input.shards = {{shard, catalog_.get_snapshot()->topology.get_log_drive_group(shard), placements_[shard].owner,
+                     placements_[shard].preferred_owner}};
+    return decide_failover(input).shards.front();
 }
 
 bool Leadership::is_balanced() const {
-    const auto has_owner = [](const StallResolver& resolver) { return resolver.get_owner().has_value(); };
-    if (std::ranges::any_of(stall_resolvers_, has_owner)) return false;
-    if (follower_ && (!is_eligible(follower_->fitness) || follower_->fitness == Fitness::kUntested)) return false;
+    if (std::ranges::any_of(input_.pinned_owners, &std::optional<ControllerIndex>::has_value)) return false;
+    const Fitness follower_fitness = get_fitness(1 - controller_);
+    if (has_follower() && (!is_eligible(follower_fitness) || follower_fitness == Fitness::kUntested)) return false;
     for (size_t shard = 0; shard < placements_.size(); ++shard) {
-        if (placements_[shard].is_moving || placements_[shard].owner != choose_owner(shard)) return false;
+        if (placements_[shard].is_moving || placements_[shard].owner != get_decision(shard).owner) return false;
     }
     return true;
 }
 
 void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
-    if (!follower_ || follower_->is_draining || leader_.is_draining || !is_balanced()) return;
-    if (leader_.fitness != Fitness::kFit || follower_->fitness != Fitness::kFit) return;
+    if (!has_follower() || std::ranges::any_of(input_.controllers, &FailoverInput::Controller::is_draining)) return;
+    if (get_fitness(0) != Fitness::kFit || get_fitness(1) != Fitness::kFit || !is_balanced()) return;
     std::vector<LoadBalancer::Shard> loads;
     std::bitset<kMaxShardCount> movable_shards;
     for (const ShardStatus& status : statuses) {
@@ -159,11 +100,11 @@ Task<> Leadership::run_placement(ShardId shard) {
             co_return;
         }
         placement.is_moving = false;
-        while (choose_owner(shard) == placement.owner && moving_log_ != shard) co_await states_changed_.wait();
+        while (get_decision(shard).owner == placement.owner && moving_log_ != shard) co_await states_changed_.wait();
         const bool is_log_moving = moving_log_ == shard;
         placement.is_moving = true;
         Status status = absl::CancelledError();
-        if (!must_skip_flush(shard)) {
+        if (!get_decision(shard).must_skip_flush) {
             co_await await_either(
                 release_shard(shard, is_log_moving ? ReleaseMode::kEmptyLog : ReleaseMode::kFlush, status),
                 wait_for_hand_over(shard));
@@ -171,7 +112,7 @@ Task<> Leadership::run_placement(ShardId shard) {
         if (!status.ok()) co_await release_shard(shard, ReleaseMode::kImmediate, status);
         if (!status.ok()) co_return;
         if (is_log_moving) co_await move_log(shard);
-        placement.owner = choose_owner(shard);
+        placement.owner = get_decision(shard).owner;
     }
 }
 
@@ -184,23 +125,16 @@ Task<> Leadership::release_shard(ShardId shard, ReleaseMode mode, Status& status
     }
 }
 
-bool Leadership::must_skip_flush(ShardId shard) const {
-    if (!follower_) return false;
-    const ControllerIndex owner = placements_[shard].owner;
-    return find_required_owner(shard).value_or(owner) != owner ||
-           (get_state(owner).is_handing_over && is_rule_enabled(Rule::kHandOverNeedsNoFlush));
-}
-
 Task<> Leadership::wait_for_hand_over(ShardId shard) {
-    while (!must_skip_flush(shard)) co_await states_changed_.wait();
+    while (!get_decision(shard).must_skip_flush) co_await states_changed_.wait();
 }
 
 // One log moves at a time, and only once the follower knows the target's drives.
 bool Leadership::can_move_log(ShardId shard) const {
     const size_t drive_group_count = catalog_.get_snapshot()->topology.get_drive_group_count();
     if (moving_log_ || !log_mover_.should_move(shard) || !is_balanced()) return false;
-    if (follower_ && follower_->drive_group_count != drive_group_count) return false;
-    const bool can_flush = get_state(placements_[shard].owner).fitness == Fitness::kFit;
+    if (has_follower() && follower_drive_group_count_ != drive_group_count) return false;
+    const bool can_flush = get_fitness(placements_[shard].owner) == Fitness::kFit;
     return can_flush && tasks_.get_executor().get_time() >= placements_[shard].next_log_move_time;
 }
 

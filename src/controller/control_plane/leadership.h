@@ -1,10 +1,10 @@
-// What the leader does during one view: it decides which controller owns each shard, and moves logs after an
-// expansion.
+// What the leader does during one view: it moves each shard to the owner that the failover policy chooses, and moves
+// logs after an expansion.
 #pragma once
 
+#include "controller/control_plane/failover/policy.h"
 #include "controller/control_plane/log_mover.h"
 #include "controller/control_plane/shard_placement.h"
-#include "controller/control_plane/stall_resolver.h"
 
 namespace vdarray {
 
@@ -26,13 +26,11 @@ public:
     // Starts by acquiring every shard.
     explicit Leadership(const Options& options);
 
-    // `follower` is absent until the session has started.
-    void set_controller_states(const PeerState& leader, std::optional<PeerState> follower);
+    // `input` lists no shards. `follower_drive_group_count` is meaningful in a session.
+    void set_failover_input(FailoverInput input, size_t follower_drive_group_count);
     bool is_balanced() const;
     // Starts moves that even out the load of the controllers. `statuses` come from the reports of both.
     void balance_controllers(const std::vector<ShardStatus>& statuses);
-    // Moves shards that make no progress. `reports` are by controller. Call once per `interval`.
-    void resolve_stalls(const std::array<ControllerReport, kControllerCount>& reports, Duration interval);
 
 private:
     struct Placement {
@@ -42,14 +40,12 @@ private:
         Instant next_log_move_time;
     };
 
-    ControllerIndex choose_owner(ShardId shard) const;
-    // Requires a follower unless `controller` is the leader.
-    const PeerState& get_state(ControllerIndex controller) const {
-        return controller == controller_ ? leader_ : *follower_;
+    FailoverDecision::Shard get_decision(ShardId shard) const;
+    bool has_follower() const { return input_.connectivity == PeerConnectivity::kSession; }
+    Fitness get_fitness(ControllerIndex controller) const {
+        return classify_fitness(input_.controllers[controller].capabilities);
     }
     Task<> release_shard(ShardId shard, ReleaseMode mode, Status& status);
-    std::optional<ControllerIndex> find_required_owner(ShardId shard) const;
-    bool must_skip_flush(ShardId shard) const;
     Task<> wait_for_hand_over(ShardId shard);
     Task<> run_placement(ShardId shard);
     bool can_move_log(ShardId shard) const;
@@ -65,12 +61,8 @@ private:
     std::function<Task<ArrayStatus>()> get_status_;
     std::optional<ShardId> moving_log_;
     LoadBalancer balancer_;
-    Duration failure_timeout_;
-    std::vector<StallResolver> stall_resolvers_;  // By drive group.
-    // By controller: the drive groups in which it reaches a fence quorum.
-    std::array<std::bitset<kMaxDriveCount / kDriveGroupSize>, kControllerCount> reachable_drive_groups_;
-    PeerState leader_;
-    std::optional<PeerState> follower_;
+    FailoverInput input_;
+    size_t follower_drive_group_count_ = 0;
     std::vector<Placement> placements_;
     Condition states_changed_;
     TaskScope tasks_;

@@ -25,6 +25,7 @@ public:
     SlotMask find_last_members(ShardId shard, size_t drive_group) const;
     // See ControllerStatus::reachable_slots.
     std::vector<SlotMask> get_reachable_slots() const;
+    const ControllerStatus& get_local_controller() const { return local_report_.controller; }
     const std::vector<ShardStatus>& get_local_shards() const { return local_report_.shards; }
     const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
     // For a shard that is between owners, from the report of the last one.
