@@ -2,7 +2,7 @@
 
 #include "bucket/repeating_object_store.h"
 #include "controller/control_plane/catalog_enforcement.h"
-#include "controller/control_plane/coordinator.h"
+#include "controller/control_plane/control_service.h"
 
 namespace vdarray {
 namespace {
@@ -45,9 +45,9 @@ public:
         for (const FrontendFactory& make_frontend : options.frontends) {
             context_.frontends.push_back(frontends_.emplace_back(make_frontend(*frontend_options_)).get());
         }
-        context_.control_plane =
-            &coordinator_.emplace(wrap_runtime(options.control), context_, bucket_access_, bucket_guard_,
-                                  make_token_store(options.control), keys_, options.on_fatal_error);
+        context_.control_plane = &service_.emplace(
+            ControlComponents::Options{wrap_runtime(options.control), context_, bucket_access_, bucket_guard_,
+                                       make_token_store(options.control), keys_, options.on_fatal_error});
     }
 
     // These tasks refer to the members that are destroyed before their scopes.
@@ -56,31 +56,31 @@ public:
         for (Worker& worker : workers_) worker.get_tasks().cancel_all();
     }
 
-    const Runtime& get_runtime() const override { return coordinator_->get_runtime(); }
-    EventExchange& get_event_exchange() override { return coordinator_->get_event_exchange(); }
-    TrafficCollector& get_traffic() override { return coordinator_->get_traffic(); }
-    Task<ArrayStatus> get_status() override { return coordinator_->get_status(); }
-    const CatalogSnapshot& get_cached_catalog() const override { return coordinator_->get_cached_catalog(); }
-    Task<Result<CatalogSnapshot>> read_catalog() override { return coordinator_->read_catalog(); }
+    const Runtime& get_runtime() const override { return service_->get_runtime(); }
+    EventExchange& get_event_exchange() override { return service_->get_event_exchange(); }
+    TrafficCollector& get_traffic() override { return service_->get_traffic(); }
+    Task<ArrayStatus> get_status() override { return service_->get_status(); }
+    const CatalogSnapshot& get_cached_catalog() const override { return service_->get_cached_catalog(); }
+    Task<Result<CatalogSnapshot>> read_catalog() override { return service_->read_catalog(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
-        return coordinator_->update_catalog(std::move(update));
+        return service_->update_catalog(std::move(update));
     }
     Task<Status> enforce_catalog(std::set<ShardId> shards) override {
         return wait_for_catalog_enforcement(context_, std::move(shards), get_cached_catalog()->version);
     }
     Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version) override {
-        return coordinator_->wait_for_newer_catalog(version);
+        return service_->wait_for_newer_catalog(version);
     }
     Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) override {
-        return coordinator_->get_snapshot_usage(shard);
+        return service_->get_snapshot_usage(shard);
     }
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) override {
-        return coordinator_->expand_array(std::move(drives));
+        return service_->expand_array(std::move(drives));
     }
-    Status set_draining(bool is_draining) override { return coordinator_->set_draining(is_draining); }
-    Task<uint64_t> start_verification(bool is_quick) override { return coordinator_->start_verification(is_quick); }
-    void force_takeover(const ForceTakeover& command) override { coordinator_->force_takeover(command); }
-    Task<Status> rotate_key(bool is_forced) override { return coordinator_->rotate_key(is_forced); }
+    Status set_draining(bool is_draining) override { return service_->set_draining(is_draining); }
+    Task<uint64_t> start_verification(bool is_quick) override { return service_->start_verification(is_quick); }
+    void force_takeover(const ForceTakeover& command) override { service_->force_takeover(command); }
+    Task<Status> rotate_key(bool is_forced) override { return service_->rotate_key(is_forced); }
     NodeDirectory& get_directory() override { return *directory_; }
 
 private:
@@ -132,7 +132,7 @@ private:
     std::deque<Worker> workers_;
     std::optional<FrontendOptions> frontend_options_;
     std::vector<std::unique_ptr<Frontend>> frontends_;
-    std::optional<Coordinator> coordinator_;
+    std::optional<ControlService> service_;
 };
 
 }  // namespace

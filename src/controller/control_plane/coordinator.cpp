@@ -13,49 +13,26 @@
 
 namespace vdarray {
 
-Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
-                         BucketGuard& bucket_guard, ObjectStore& unprotected_store, KeyManager& keys,
-                         std::function<void(Status)> on_fatal_error)
-    : bucket_guard_(bucket_guard),
-      runtime_(runtime),
-      config_(context.config),
-      index_(context.controller.index),
-      on_fatal_error_(std::move(on_fatal_error)),
-      bucket_access_(bucket_access),
-      keys_(keys),
-      workers_(context),
-      placement_(runtime.executor, context, workers_),
-      drives_(runtime, config_, index_),
-      peer_(runtime, config_, *this),
-      catalog_store_(runtime, peer_),
-      catalog_takeover_(config_, context.controller, kCatalogShard, std::bind_front(&Coordinator::check_restart, this)),
-      catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_drive_group(),
-               catalog_takeover_, peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
-      registry_(runtime, config_, drives_, catalog_),
-      log_mover_(config_, context.controller, drives_, catalog_),
-      collector_(runtime, config_, peer_, workers_, drives_, catalog_.get_snapshot()),
-      fork_detector_(runtime.replace_object_store(unprotected_store), drives_),
-      bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
-                       catalog_, fork_detector_),
-      restarts_({runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_,
-                 catalog_, fork_detector_}),
-      failover_({runtime.executor, context, workers_, drives_, collector_, bucket_access, catalog_.get_snapshot(),
-                 state_, peer_state_}),
-      traffic_({runtime, context, peer_, collector_, catalog_.get_snapshot(), view_}),
-      role_tasks_(runtime.executor),
-      peer_requests_(runtime.executor),
-      tasks_(runtime.executor) {
+Coordinator::Coordinator(const ControlComponents::Options& options, ControlComponents& components, Callbacks callbacks)
+    : runtime_(options.runtime),
+      config_(options.context.config),
+      index_(options.context.controller.index),
+      on_fatal_error_(options.on_fatal_error),
+      components_(components),
+      callbacks_(std::move(callbacks)),
+      failover_({runtime_.executor, options.context, components_.workers, components_.drives, components_.collector,
+                 options.bucket_access, components_.catalog.get_snapshot(), state_, peer_state_}),
+      role_tasks_(runtime_.executor),
+      tasks_(runtime_.executor) {
     tasks_.spawn(run_roles());
     tasks_.spawn(run_health_checks());
-    tasks_.spawn(run_balancing());
-    tasks_.spawn(run_fill_measurement());
     tasks_.spawn(announce_catalog_versions());
-    tasks_.spawn(watch_source_array(runtime_, catalog_, running_source_ids_));
 }
 
 Task<> Coordinator::run_roles() {
-    std::vector<Status> statuses = co_await workers_.run_on_all([](Worker& worker) { return worker.start(); });
-    statuses.push_back(peer_.start(index_, 0));
+    std::vector<Status> statuses =
+        co_await components_.workers.run_on_all([](Worker& worker) { return worker.start(); });
+    statuses.push_back(components_.peer.start(index_, 0));
     for (const Status& status : statuses) {
         if (!status.ok()) co_return on_fatal_error_(status);
     }
@@ -67,13 +44,13 @@ Task<> Coordinator::run_roles() {
                                      (peer_state_->array_id == runtime_.directory->get_identity().array_id ||
                                       !is_rule_enabled(Rule::kRefuseOtherArray));
         if (is_peer_leading && view_ != Epoch{} && peer_state_->view > view_) enter_standby();
-        if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() &&
+        if (is_peer_leading && view_ == Epoch{} && components_.collector.are_workers_linked_to_peer() &&
             failover_.can_follow_peer()) {
             role_tasks_.spawn(follow_leader(peer_state_->view));
         } else {
             // With an outdated list of drives, this controller may never become eligible.
             if (is_peer_leading && view_ == Epoch{} && peer_state_->catalog_version > state_.catalog_version) {
-                co_await await_with_timeout(catalog_.fetch_from_leader(peer_state_->view),
+                co_await await_with_timeout(components_.catalog.fetch_from_leader(peer_state_->view),
                                             config_.array.failure_timeout);
             }
             co_await run_election_round(election_start_time);
@@ -87,8 +64,8 @@ Task<> Coordinator::run_roles() {
 // This process must never serve again, and would keep the restored array's controller out as a duplicate.
 Task<> Coordinator::stand_by_until_restore() {
     enter_standby();
-    const DriveGroup& drive_group = drives_.get_catalog_drive_group();
-    const ArrayId array_id = restarts_.get_refused_array_id();
+    const DriveGroup& drive_group = components_.drives.get_catalog_drive_group();
+    const ArrayId array_id = components_.restarts.get_refused_array_id();
     while (check_array_id().ok() &&
            count_slots(drive_group.get_responding_slots() & ~drive_group.get_slots_of_array(array_id)) < kFenceQuorum) {
         co_await sleep_for(config_.array.heartbeat_interval);
@@ -99,13 +76,13 @@ Task<> Coordinator::stand_by_until_restore() {
 }
 
 Task<> Coordinator::run_election_round(Instant start_time) {
-    const DriveSurvey survey = co_await drives_.take_survey();
+    const DriveSurvey survey = co_await components_.drives.take_survey();
     if (const Status status = check_array_id(); !status.ok()) co_return on_fatal_error_(status);
     apply_survey(survey);
     const Duration elapsed = runtime_.executor.get_time() - start_time;
     const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
     if (!survey.has_catalog_quorum || survey.catalog_epoch == Epoch{}) {
-        const DriveGroup& drive_group = drives_.get_catalog_drive_group();
+        const DriveGroup& drive_group = components_.drives.get_catalog_drive_group();
         const SlotMask silent_slots = kAllSlots & ~drive_group.get_responding_slots();
         if (silent_slots != 0) {
             catalog_outage_ = {OutageCause::kSilentDrives, silent_slots};
@@ -140,29 +117,30 @@ Task<> Coordinator::run_election_round(Instant start_time) {
 Status Coordinator::check_array_id() const {
     size_t foreign_count = 0;
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        foreign_count += drives_.find_process(slot) == nullptr &&
-                         absl::IsPermissionDenied(drives_.get_catalog_drive_group().get_last_error(slot));
+        foreign_count += components_.drives.find_process(slot) == nullptr &&
+                         absl::IsPermissionDenied(components_.drives.get_catalog_drive_group().get_last_error(slot));
     }
-    if (!catalog_.get_snapshot() || foreign_count < kFenceQuorum) return {};
+    if (!components_.catalog.get_snapshot() || foreign_count < kFenceQuorum) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "this process has served array {:016x}, and its drives now belong to another array; restart it",
-                      catalog_.get_snapshot()->array_id);
+                      components_.catalog.get_snapshot()->array_id);
 }
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
-    if (!catalog_.get_snapshot()) {
-        const Status status = co_await keys_.check_stored_catalog(drives_.get_catalog_drive_group(), survey.array_id);
+    if (!components_.catalog.get_snapshot()) {
+        const Status status = co_await components_.keys.check_stored_catalog(
+            components_.drives.get_catalog_drive_group(), survey.array_id);
         if (!status.ok()) co_return on_fatal_error_(status);
     }
-    co_await registry_.discover_slot_holders(survey.array_id);
+    co_await components_.registry.discover_slot_holders(survey.array_id);
     change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
-    catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
-    Result<RecoveredShard> shard =
-        co_await catalog_takeover_.try_to_acquire(drives_.get_catalog_drive_group(), survey.array_id, std::nullopt);
+    components_.catalog_takeover.record_promise({.epoch = survey.catalog_epoch});
+    Result<RecoveredShard> shard = co_await components_.catalog_takeover.try_to_acquire(
+        components_.drives.get_catalog_drive_group(), survey.array_id, std::nullopt);
     Result<Catalog> catalog = shard.ok() ? co_await load_catalog(shard->root) : shard.status();
     if (!catalog.ok()) {
         if (!absl::IsAborted(catalog.status())) {
-            catalog_outage_ = shard.ok() ? ShardOutage{} : catalog_takeover_.get_outage();
+            catalog_outage_ = shard.ok() ? ShardOutage{} : components_.catalog_takeover.get_outage();
         }
         if (!absl::IsAborted(catalog.status()) && catalog_problem_ != get_message(catalog.status())) {
             catalog_problem_ = get_message(catalog.status());
@@ -171,34 +149,37 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
         if (view_ == Epoch{}) change_state([](PeerState& state) { state.role = ControllerRole::kStandby; });
         co_return;
     }
-    if (catalog_takeover_.get_highest_peer_epoch() > view_) enter_standby();
+    if (components_.catalog_takeover.get_highest_peer_epoch() > view_) enter_standby();
     enter_view(shard->root.epoch);
-    catalog_.start_leading(*std::move(shard), *std::move(catalog));
+    components_.catalog.start_leading(*std::move(shard), *std::move(catalog));
 
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
     pending_change_ = RoleChange::kNone;
-    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, placement_,
-                                            log_mover_, [this] { return get_status(); }});
+    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, components_.catalog,
+                                            components_.peer, components_.placement, components_.log_mover,
+                                            callbacks_.get_status});
     change_state([this](PeerState& state) {
         state.role = ControllerRole::kLeader;
         state.view = view_;
     });
-    role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
+    role_tasks_.spawn(forward_result(components_.catalog.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
-    const Runtime relayed_runtime = runtime_.replace_object_store(catalog_store_);
-    markers_.emplace(MarkerService::Options{runtime_, config_, catalog_, peer_, workers_});
-    restore_points_.emplace(RestorePointPublisher::Options{relayed_runtime, config_, catalog_, *markers_,
-                                                           [this] { return drives_.get_statuses(); }});
-    role_tasks_.spawn(run_hold_service(relayed_runtime, catalog_, *markers_));
-    role_tasks_.spawn(release_source_when_copied(catalog_, *restore_points_, [this] { return get_status(); }));
+    const Runtime relayed_runtime = runtime_.replace_object_store(components_.catalog_store);
+    markers_.emplace(
+        MarkerService::Options{runtime_, config_, components_.catalog, components_.peer, components_.workers});
+    restore_points_.emplace(RestorePointPublisher::Options{relayed_runtime, config_, components_.catalog, *markers_,
+                                                           [this] { return components_.drives.get_statuses(); }});
+    role_tasks_.spawn(run_hold_service(relayed_runtime, components_.catalog, *markers_));
+    role_tasks_.spawn(release_source_when_copied(components_.catalog, *restore_points_, callbacks_.get_status));
+    role_tasks_.spawn(run_spare_service(relayed_runtime, components_.registry.get_spares(), components_.catalog,
+                                        callbacks_.get_status));
+    role_tasks_.spawn(run_snapshot_barriers(components_.catalog, components_.workers, components_.collector));
+    role_tasks_.spawn(run_snapshot_schedules(components_.catalog, components_.collector));
     role_tasks_.spawn(
-        run_spare_service(relayed_runtime, registry_.get_spares(), catalog_, [this] { return get_status(); }));
-    role_tasks_.spawn(run_snapshot_barriers(catalog_, workers_, collector_));
-    role_tasks_.spawn(run_snapshot_schedules(catalog_, collector_));
-    role_tasks_.spawn(run_deletion_service(catalog_, workers_, collector_, drives_));
-    role_tasks_.spawn(run_encryption_service(keys_, catalog_, [this] { return get_status(); }));
+        run_deletion_service(components_.catalog, components_.workers, components_.collector, components_.drives));
+    role_tasks_.spawn(run_encryption_service(components_.keys, components_.catalog, callbacks_.get_status));
 }
 
 Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
@@ -209,8 +190,8 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
     if (!catalog.ok()) {
         on_fatal_error_(catalog.status());
     } else if (catalog->topology.drives.empty()) {
-        auto topology =
-            co_await discover_topology(config_, drives_.get_catalog_drive_group(), root, catalog->shard_count);
+        auto topology = co_await discover_topology(config_, components_.drives.get_catalog_drive_group(), root,
+                                                   catalog->shard_count);
         CO_RETURN_IF_ERROR(topology.status());
         catalog->topology = *std::move(topology);
     } else if (!is_rule_enabled(Rule::kUseStoredTopology)) {
@@ -219,10 +200,7 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
     co_return catalog;
 }
 
-void Coordinator::apply_catalog(const Catalog& catalog) {
-    if (const Status status = keys_.load_data_keys(catalog); !status.ok()) on_fatal_error_(status);
-    drives_.set_erasure_required(catalog.encryption.plaintext_stage == PlaintextStage::kInFreeSpace);
-    registry_.apply_catalog(catalog);
+void Coordinator::record_catalog(const Catalog& catalog) {
     change_state([&](PeerState& state) {
         state.array_id = catalog.array_id;
         state.drive_group_count = catalog.topology.get_drive_group_count();
@@ -230,14 +208,16 @@ void Coordinator::apply_catalog(const Catalog& catalog) {
 }
 
 void Coordinator::apply_survey(const DriveSurvey& survey) {
-    if (!catalog_.get_snapshot()) runtime_.directory->set_array_id(survey.has_array_quorum ? survey.array_id : 0);
+    if (!components_.catalog.get_snapshot())
+        runtime_.directory->set_array_id(survey.has_array_quorum ? survey.array_id : 0);
     if (!survey.peer) return;
-    const Channel* channel = peer_.get_channel();
+    const Channel* channel = components_.peer.get_channel();
     if (channel != nullptr && channel->get_peer().address != format_node_address(survey.peer->node)) {
         // A drive that has just started can briefly admit a duplicate of the connected peer, but an active one has a
         // fence quorum.
         if (!survey.peer->is_active || !peer_state_ || peer_state_->fitness != Fitness::kUnavailable) return;
-        peer_.close(make_error(StatusCode::kUnavailable, "the drives have admitted another process of the peer"));
+        components_.peer.close(
+            make_error(StatusCode::kUnavailable, "the drives have admitted another process of the peer"));
     }
     runtime_.directory->set_controller(1 - index_, survey.peer->node);
 }
@@ -246,8 +226,8 @@ Task<> Coordinator::admit_follower() {
     while (!peer_state_ || peer_state_->view != view_) co_await changed_.wait();
     session_view_ = view_;
     session_state_ = SessionState::kStarting;
-    workers_.post_to_all([view = view_](Worker& worker) { worker.set_session(view); });
-    co_await workers_.synchronize();
+    components_.workers.post_to_all([view = view_](Worker& worker) { worker.set_session(view); });
+    co_await components_.workers.synchronize();
     session_state_ = SessionState::kFollowerAdmitted;
     update_leadership();
 }
@@ -256,10 +236,10 @@ Task<> Coordinator::admit_follower() {
 Task<> Coordinator::follow_leader(Epoch view) {
     session_view_ = view;
     session_state_ = SessionState::kStarting;
-    catalog_.start_following(view);
-    workers_.post_to_all([view](Worker& worker) { worker.set_session(view); });
-    if (!(co_await catalog_.read()).ok()) co_return end_role();
-    co_await workers_.synchronize();
+    components_.catalog.start_following(view);
+    components_.workers.post_to_all([view](Worker& worker) { worker.set_session(view); });
+    if (!(co_await components_.catalog.read()).ok()) co_return end_role();
+    co_await components_.workers.synchronize();
 
     spdlog::info("following view {}", view.get_counter());
     catalog_problem_.clear();
@@ -271,8 +251,8 @@ Task<> Coordinator::follow_leader(Epoch view) {
     });
     co_await open_ports();
     while (true) {
-        while (peer_state_ && peer_state_->catalog_version > catalog_.get_snapshot()->version) {
-            (co_await catalog_.read()).IgnoreError();
+        while (peer_state_ && peer_state_->catalog_version > components_.catalog.get_snapshot()->version) {
+            (co_await components_.catalog.read()).IgnoreError();
         }
         co_await changed_.wait();
     }
@@ -286,14 +266,14 @@ Task<> Coordinator::keep_role() {
     restore_points_.reset();
     markers_.reset();
     leadership_.reset();
-    restarts_.record_catalog_progress();
-    catalog_.stop();
+    components_.restarts.record_catalog_progress();
+    components_.catalog.stop();
     session_view_ = {};
     session_state_ = SessionState::kNone;
-    workers_.post_to_all([](Worker& worker) { worker.set_session({}); });
+    components_.workers.post_to_all([](Worker& worker) { worker.set_session({}); });
     peer_state_.reset();
-    peer_.close(make_error(StatusCode::kUnavailable, "the session has ended"));
-    peer_requests_.cancel_all();
+    components_.peer.close(make_error(StatusCode::kUnavailable, "the session has ended"));
+    callbacks_.cancel_peer_requests();
     change_state([](PeerState& state) {
         if (state.is_active()) state.role = ControllerRole::kCandidate;
         state.view = {};
@@ -307,7 +287,7 @@ void Coordinator::end_role() {
 
 void Coordinator::enter_view(Epoch view) {
     view_ = view;
-    workers_.post_to_all([view](Worker& worker) { worker.set_view(view); });
+    components_.workers.post_to_all([view](Worker& worker) { worker.set_view(view); });
 }
 
 void Coordinator::enter_standby() {
@@ -315,53 +295,39 @@ void Coordinator::enter_standby() {
     spdlog::warn("leaving view {}: closing all client connections", view_.get_counter());
     view_ = {};
     change_state([](PeerState& state) { state.role = ControllerRole::kStandby; });
-    placement_.clear_assignments();
+    components_.placement.clear_assignments();
     if (is_rule_enabled(Rule::kResetClientsWhenDeposed)) {
         are_ports_open_ = false;
-        workers_.post_to_all([](Worker& worker) { worker.reset(); });
+        components_.workers.post_to_all([](Worker& worker) { worker.reset(); });
     } else {
-        workers_.post_to_all([](Worker& worker) { worker.get_shards().release_all_without_flush(); });
+        components_.workers.post_to_all([](Worker& worker) { worker.get_shards().release_all_without_flush(); });
     }
 }
 
 Task<> Coordinator::open_ports() {
-    co_await workers_.synchronize();
+    co_await components_.workers.synchronize();
     if (std::exchange(are_ports_open_, true)) co_return;
-    workers_.post_to_all([this](Worker& worker) {
+    components_.workers.post_to_all([this](Worker& worker) {
         if (const Status status = worker.open_ports(); !status.ok()) on_fatal_error_(status);
     });
 }
 
 Task<> Coordinator::announce_catalog_versions() {
     while (true) {
-        while (!catalog_.get_snapshot() || catalog_.get_snapshot()->version == state_.catalog_version) {
-            co_await catalog_.get_changed().wait();
+        while (!components_.catalog.get_snapshot() ||
+               components_.catalog.get_snapshot()->version == state_.catalog_version) {
+            co_await components_.catalog.get_changed().wait();
         }
-        const uint64_t version = catalog_.get_snapshot()->version;
-        co_await workers_.synchronize();
+        const uint64_t version = components_.catalog.get_snapshot()->version;
+        co_await components_.workers.synchronize();
         change_state([version](PeerState& state) { state.catalog_version = version; });
-    }
-}
-
-Task<> Coordinator::run_balancing() {
-    const Duration interval = 2 * config_.array.heartbeat_interval;
-    while (true) {
-        co_await sleep_for(interval);
-        if (state_.view == Epoch{}) continue;
-        placement_.balance_workers(collector_.get_local_shards(), *catalog_.get_snapshot());
-        const std::optional<ControllerReport>& peer_report = collector_.get_peer_report();
-        if (peer_report) placement_.follow_peer_homes(peer_report->shards);
-        if (!leadership_ || !peer_report) continue;
-        std::vector<ShardStatus> shards = collector_.get_local_shards();
-        shards.insert(shards.end(), peer_report->shards.begin(), peer_report->shards.end());
-        leadership_->balance_controllers(shards);
     }
 }
 
 Task<> Coordinator::run_health_checks() {
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
-        const DriveSurvey survey = drives_.get_last_survey();
+        const DriveSurvey survey = components_.drives.get_last_survey();
         apply_survey(survey);
         stop_if_logs_are_stale();
         const FailoverMonitor::Assessment assessment =
@@ -377,7 +343,7 @@ Task<> Coordinator::run_health_checks() {
         const bool should_relay =
             peer_state_ && (state_.capabilities.is_handing_over ||
                             (state_.fitness == Fitness::kRecovering && peer_state_->fitness == Fitness::kFit));
-        catalog_store_.set_relaying(should_relay && is_rule_enabled(Rule::kRelayCatalogCopy));
+        components_.catalog_store.set_relaying(should_relay && is_rule_enabled(Rule::kRelayCatalogCopy));
         if (state_.view != Epoch{} && survey.catalog_epoch > state_.view) end_role();
         if (assessment.has_peer_yielded && has_session()) end_role();
         if (assessment.must_stand_by) on_view_superseded(view_);
@@ -385,7 +351,7 @@ Task<> Coordinator::run_health_checks() {
 }
 
 ShardStatus Coordinator::get_catalog_progress() const {
-    const ShardLog* log = catalog_.get_log();
+    const ShardLog* log = components_.catalog.get_log();
     if (log == nullptr) return {.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_};
     return {.shard = kCatalogShard, .owner = index_, .problem = log->describe_stall(), .outage = log->get_outage()};
 }
@@ -393,12 +359,44 @@ ShardStatus Coordinator::get_catalog_progress() const {
 // The other drive groups can have been reverted too, and have lost unflushed writes, which the bucket cannot show.
 void Coordinator::stop_if_logs_are_stale() {
     if (stale_log_problem_.empty()) {
-        stale_log_problem_ = restarts_.get_refusal();
+        stale_log_problem_ = components_.restarts.get_refusal();
         if (stale_log_problem_.empty()) return;
         spdlog::error("serving nothing until this controller is restarted: {}", stale_log_problem_);
-        bucket_verifier_.stop_rounds();
+        components_.bucket_verifier.stop_rounds();
     }
     on_view_superseded(view_);
+}
+
+std::optional<ShardStatus> Coordinator::find_catalog_status() const {
+    std::optional<ShardStatus> status;
+    if (!stale_log_problem_.empty()) {
+        status =
+            ShardStatus{.shard = kCatalogShard, .problem = stale_log_problem_, .outage = {OutageCause::kStaleLogs}};
+    } else if (const ShardLog* log = components_.catalog.get_log()) {
+        status = ShardStatus{kCatalogShard, index_, view_, log->get_live_members(), log->describe_stall()};
+        status->restore_point_age = log->get_restore_point_age();
+        status->redundancy.is_root_copy_absent =
+            log->is_root_copy_absent() || !restore_points_ || restore_points_->is_manifest_absent();
+        if (restore_points_) status->foreign_restore_points = restore_points_->get_foreign_keys();
+        status->redundancy.is_root_copy_superseded = log->is_root_copy_superseded();
+        if (restore_points_ && !restore_points_->is_verification_pending())
+            status->redundancy.checked_verification_ids = log->list_checked_verifications();
+        status->outage = log->get_outage();
+        status->vacated_slot_mask = log->get_vacated_slots();
+        status->origin_id = log->get_root().lineage.origin_id;
+    } else if (!catalog_problem_.empty()) {
+        status = ShardStatus{.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_};
+    } else if (const auto failure = components_.catalog_takeover.find_repeated_failure()) {
+        // Controllers that alternate as candidates clear catalog_problem_ during each other's attempts.
+        status = ShardStatus{.shard = kCatalogShard, .problem = failure->problem, .outage = failure->outage};
+    }
+    return status;
+}
+
+void Coordinator::set_peer_state(std::optional<PeerState> state) {
+    peer_state_ = std::move(state);
+    update_leadership();
+    changed_.notify_all();
 }
 
 void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
@@ -406,8 +404,8 @@ void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
     edit(state_);
     if (state_ == previous) return;
     if (state_.view != Epoch{}) runtime_.directory->set_last_view(state_.view);
-    peer_.send(state_);
-    drives_.set_presence(state_.fitness, state_.capabilities, state_.is_active());
+    components_.peer.send(state_);
+    components_.drives.set_presence(state_.fitness, state_.capabilities, state_.is_active());
     update_leadership();
 }
 
@@ -429,7 +427,7 @@ void Coordinator::on_view_superseded(Epoch view) {
 
 void Coordinator::on_peer_disconnect() {
     peer_state_.reset();
-    peer_requests_.cancel_all();
+    callbacks_.cancel_peer_requests();
     if (session_state_ != SessionState::kNone) end_role();
 }
 
@@ -447,23 +445,6 @@ Status Coordinator::set_draining(bool is_draining) {
     }
     change_state([is_draining](PeerState& state) { state.is_draining = is_draining; });
     return {};
-}
-
-void Coordinator::force_takeover(const ForceTakeover& command) {
-    peer_.send(command);
-    force_local_takeovers(command);
-}
-
-void Coordinator::force_local_takeovers(const ForceTakeover& command) {
-    // It lasts a while, because the shards of a cold array are assigned only after the catalog is acquired.
-    const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
-    if (command.mode != ForceMode::kAcceptDataLoss) return restarts_.skip_bucket_until(deadline);
-    catalog_.start_timeline();
-    const ForcedTakeover force{deadline, command.may_drop_later_writes};
-    catalog_takeover_.force_attempts(force);
-    restarts_.force_until(deadline);
-    if (command.accepts_copied_logs) restarts_.accept_copies_until(deadline);
-    workers_.post_to_all([force](Worker& worker) { worker.get_shards().force_takeovers(force); });
 }
 
 }  // namespace vdarray

@@ -1,84 +1,47 @@
-// The control thread of a controller: moves between standby, leading and following.
+// Moves a controller between standby, leading and following, as the failover policy decides.
 //
 // Invariant: the clients that are connected were accepted under view_, or under earlier views that this controller led
 // or followed without a gap. If the other controller started a view without this one, it may have served those clients'
 // retries, so their connections and requests are discarded before this controller serves in any later view.
 #pragma once
 
-#include "bucket/access_monitor.h"
-#include "controller/control_plane/bucket_verifier.h"
-#include "controller/control_plane/controller_node.h"
-#include "controller/control_plane/drive_registry.h"
-#include "controller/control_plane/event_exchange.h"
+#include "controller/control_plane/control_components.h"
 #include "controller/control_plane/failover/failover_monitor.h"
-#include "controller/control_plane/fill_rate_meter.h"
-#include "controller/control_plane/key_manager.h"
 #include "controller/control_plane/leadership.h"
-#include "controller/control_plane/object_store_relay.h"
-#include "controller/control_plane/restart_verifier.h"
 #include "controller/control_plane/restore_point_publisher.h"
-#include "controller/control_plane/speed_monitor.h"
-#include "controller/control_plane/status_collector.h"
-#include "controller/control_plane/traffic_collector.h"
 
 namespace vdarray {
 
-class Coordinator final : public ControlPlane, PeerLink::Listener {
+class Coordinator {
 public:
-    Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
-                BucketGuard& bucket_guard, ObjectStore& unprotected_store, KeyManager& keys,
-                std::function<void(Status)> on_fatal_error);
+    struct Callbacks {
+        std::function<Task<ArrayStatus>()> get_status;
+        std::function<void()> cancel_peer_requests;
+    };
 
-    Task<Result<CatalogSnapshot>> read_catalog() override { return catalog_.read(); }
-    Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
-        return catalog_.update(std::move(update));
-    }
-    uint64_t get_allocated_size(ShardId shard, VolumeId volume) const override {
-        return collector_.get_volume_usage(shard, volume).block_count * kBlockSize;
-    }
-    Task<RestartVerdict> check_restart(RestartQuery query) override { return restarts_.check_restart(query); }
-    void on_session_failure(Epoch view) override;
-    void on_view_superseded(Epoch view) override;
+    Coordinator(const ControlComponents::Options& options, ControlComponents& components, Callbacks callbacks);
 
-    // See ControllerNode.
-    const Runtime& get_runtime() const { return runtime_; }
-    EventExchange& get_event_exchange() { return event_exchange_; }
-    TrafficCollector& get_traffic() { return traffic_; }
-    Task<ArrayStatus> get_status();
-    const CatalogSnapshot& get_cached_catalog() const { return catalog_.get_snapshot(); }
-    Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version);
-    auto get_snapshot_usage(ShardId shard) const { return workers_.get_snapshot_usage(shard); }
-    Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) {
-        return registry_.expand_array(std::move(drives));
-    }
+    // See ControlPlane.
+    void on_session_failure(Epoch view);
+    void on_view_superseded(Epoch view);
+    void on_peer_disconnect();
+    void set_peer_state(std::optional<PeerState> state);
+    void record_catalog(const Catalog& catalog);
     Status set_draining(bool is_draining);
-    void force_takeover(const ForceTakeover& command);
-    Task<uint64_t> start_verification(bool is_quick);
-    Task<Status> rotate_key(bool is_forced);
+
+    const PeerState& get_state() const { return state_; }
+    const Epoch& get_view() const { return view_; }
+    bool has_session() const { return session_state_ == SessionState::kFollowerAdmitted; }
+    bool is_balanced() const { return leadership_ && leadership_->is_balanced() && (has_session() || !peer_state_); }
+    const FailoverMonitor& get_failover_monitor() const { return failover_; }
+    // Null unless this controller leads.
+    Leadership* get_leadership() { return leadership_ ? &*leadership_ : nullptr; }
+    // Absent unless this controller owns the catalog, or has failed to acquire it.
+    std::optional<ShardStatus> find_catalog_status() const;
 
 private:
     enum class RoleChange { kNone, kEndRole, kStandBy };  // Each implies the previous one.
     enum class SessionState { kNone, kStarting, kFollowerAdmitted };
-
-    void on_peer_connect() override { peer_.send(state_); }
-    void on_peer_disconnect() override;
-    void on_peer_message(Channel& channel, const Message& message) override;
-    void on_drive_message(Channel& channel, const Message& message) override;
-    void receive_force_takeover(Channel& channel, const Message& message);
-    void receive_peer_state(Channel& channel, const Message& message);
-    template <typename Request>
-    void serve_request(Channel& channel, const Message& message);
-    Task<Result<ControllerReport>> serve(GetReport request);
-    Task<Result<EmptyReply>> serve(AcquireShard request);
-    Task<Result<EmptyReply>> serve(ReleaseShard request);
-    Task<Result<MarkerRequest::Reply>> serve(MarkerRequest request);
-    auto serve(RelayObjectRequest request) { return catalog_store_.serve(std::move(request)); }
-    auto serve(GetLogProgress request) { return restarts_.serve(request); }
-    auto serve(GetPendingEvents request) { return event_exchange_.serve(request); }
-    auto serve(GetVolumeReport request) { return traffic_.serve(request); }
-    auto serve(GetTrafficHistory request) { return traffic_.serve(request); }
-    auto serve(auto catalog_request) { return catalog_.serve(std::move(catalog_request)); }
-    Status check_shard_command(Epoch view, ShardId shard) const;
 
     Task<> run_roles();
     Task<> stand_by_until_restore();
@@ -86,7 +49,6 @@ private:
     Status check_array_id() const;
     Task<> try_to_lead(const DriveSurvey& survey);
     Task<Result<Catalog>> load_catalog(const Root& root);
-    void apply_catalog(const Catalog& catalog);
     void apply_survey(const DriveSurvey& survey);
     Task<> admit_follower();
     Task<> follow_leader(Epoch view);
@@ -96,38 +58,19 @@ private:
     void enter_standby();
     Task<> open_ports();
     Task<> announce_catalog_versions();
-    void force_local_takeovers(const ForceTakeover& command);
 
-    Task<> run_fill_measurement();
-    Task<> run_balancing();
     Task<> run_health_checks();
     void stop_if_logs_are_stale();
     ShardStatus get_catalog_progress() const;
-    bool has_session() const { return session_state_ == SessionState::kFollowerAdmitted; }
     void change_state(const std::function<void(PeerState&)>& edit);
     void update_leadership();
 
-    BucketGuard& bucket_guard_;
-    Runtime runtime_;  // Protected by `bucket_guard_`.
+    Runtime runtime_;
     const Config& config_;
     ControllerIndex index_;
     std::function<void(Status)> on_fatal_error_;
-    AccessMonitor& bucket_access_;
-    KeyManager& keys_;
-    WorkerPool workers_;
-    ShardPlacement placement_;
-    DriveWatcher drives_;
-    PeerLink peer_;
-    ObjectStoreRelay catalog_store_;
-    Takeover catalog_takeover_;
-    CatalogService catalog_;
-    DriveRegistry registry_;
-    LogMover log_mover_;
-    StatusCollector collector_;
-    FillRateMeter fill_rates_{runtime_.executor};
-    ForkDetector fork_detector_;
-    BucketVerifier bucket_verifier_;
-    RestartVerifier restarts_;
+    ControlComponents& components_;
+    Callbacks callbacks_;
 
     PeerState state_;
     std::optional<PeerState> peer_state_;  // Absent without a connection.
@@ -135,22 +78,17 @@ private:
     Epoch session_view_;                   // Zero unless a session has begun on this side.
     SessionState session_state_ = SessionState::kNone;
     RoleChange pending_change_ = RoleChange::kNone;
-    Instant reported_force_deadline_;  // Of the last forced takeover that the peer knows of.
     bool are_ports_open_ = false;
-    std::vector<ArrayId> running_source_ids_;
     std::string catalog_problem_;
     ShardOutage catalog_outage_;
     std::string stale_log_problem_;  // Once it is set, this process stays in standby.
     Condition changed_;
 
     FailoverMonitor failover_;
-    TrafficCollector traffic_;
-    EventExchange event_exchange_{peer_};
     std::optional<Leadership> leadership_;
     std::optional<MarkerService> markers_;
     std::optional<RestorePointPublisher> restore_points_;
     TaskScope role_tasks_;  // Cancelled when the role ends.
-    TaskScope peer_requests_;
     TaskScope tasks_;
 };
 
