@@ -228,5 +228,26 @@ TEST(SlowLinkTest, SlowControllerKeepsTheHostsThatHaveNoPathToItsNewPeer) {
         EXPECT_EQ(run_seed(seed, make_loaded_run_options(steps)).violation, std::nullopt) << "seed " << seed;
 }
 
+TEST(SlowLinkTest, SlowControllerForwardsTheRequestsOfNvmeHostsWithOnePath) {
+    RunOptions options = make_loaded_run_options([](Script& script) {
+        const Script::FaultId crash = script.crash_controller(0);
+        script.injector.partition_clients(0, LinkDirection::kBoth);
+        script.injector.heal(crash);
+        script.wait_for(3s);
+        script.context.network.set_interface_faults("controller-1", {.delay = 30ms});
+        script.wait_for(4s);
+        script.scenario.expect_progress();
+        expect_sole_owner(script, 0, 0s);
+        script.context.network.set_interface_faults("controller-1", {});
+        script.injector.heal_all();
+    });
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.workload.uses_nvme = true;
+    };
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
 }  // namespace
 }  // namespace vdarray
