@@ -111,6 +111,11 @@ void DriveLink::on_message(Channel& /*channel*/, const Message& message) {
                 message.body.empty() ? message.retain_attachment() : Buffer::copy_from(message.body));
 }
 
+void DriveLink::on_open(Channel& channel) {
+    channel_ = &channel;
+    reconnection_time_ = reconnection_time_ ? executor_.get_time() : Instant::min();
+}
+
 void DriveLink::on_close(Channel& /*channel*/, const Status& /*reason*/) {
     channel_ = nullptr;
     confirmation_timer_.cancel();

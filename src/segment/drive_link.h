@@ -31,6 +31,8 @@ public:
     State get_state() const;
     // True if the state is kResponsive, and has been for a time in proportion to the latest delay.
     bool has_recovered() const;
+    // When the last connection opened, unless it was the first.
+    Instant get_reconnection_time() const { return reconnection_time_.value_or(Instant::min()); }
     // A drive with an overdue call is unavailable once it has sent nothing for this long.
     Duration get_silence_timeout() const { return silence_timeout_; }
     uint64_t get_pending_bytes() const { return pending_bytes_; }
@@ -53,7 +55,7 @@ private:
     void end_calls_if_silent();
     void fail_pending_calls();
 
-    void on_open(Channel& channel) override { channel_ = &channel; }
+    void on_open(Channel& channel) override;
     void on_message(Channel& channel, const Message& message) override;
     void on_close(Channel& channel, const Status& reason) override;
 
@@ -67,6 +69,7 @@ private:
     Instant silence_start_;  // Valid while overdue_count_ > 0.
     Instant delay_start_;    // Valid while overdue_count_ > 0.
     Instant recovery_time_ = Instant::min();
+    std::optional<Instant> reconnection_time_;  // Absent until the first connection.
     Timer close_timer_;
     uint64_t last_large_reply_id_ = 0;
     Timer confirmation_timer_{executor_};

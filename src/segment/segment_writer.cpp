@@ -18,15 +18,15 @@ constexpr Duration kDeletionRepeatInterval = 3s;
 constexpr int kMaxDeletionRepetitionCount = 4;
 constexpr Duration kReconnectionCheckInterval = 2s;
 
-// Returns once a drive that was bypassed has recovered and stored `strip`. An owner without the bucket needs that to
+// Returns once a drive that was bypassed has reconnected and stored `strip`. An owner without the bucket needs that to
 // finish the flush after which it admits the drive, and so lets its peer acquire the shard.
 Task<> delegate_after_reconnection(DriveLink& link, StripKey key, Buffer strip) {
-    for (int remaining_attempt_count = 1;;) {
-        // The first request to a drive that has just started can fail.
-        if (link.get_state() == DriveLink::State::kUnavailable) remaining_attempt_count = 2;
+    const Executor& executor = co_await GetExecutor{};
+    while (true) {
         co_await sleep_for(kReconnectionCheckInterval);
-        if (!link.has_recovered() || remaining_attempt_count == 0) continue;
-        --remaining_attempt_count;
+        // The first requests to a drive that has just started can fail. Later ones would add to a bucket outage.
+        const Instant deadline = link.get_reconnection_time() + 3 * kReconnectionCheckInterval;
+        if (!link.has_recovered() || executor.get_time() > deadline) continue;
         const Promise<bool> outcome;
         DriveCall call(link, WriteStrip{key}, strip, strip.size(),
                        [outcome](std::optional<Buffer> reply) { outcome.set_value(reply.has_value()); });
