@@ -18,6 +18,13 @@ NvmeRequest make_feature_request(nvme::Feature feature, uint32_t value) {
     return make_admin_request(nvme::AdminOpcode::kSetFeatures, static_cast<uint32_t>(feature), value);
 }
 
+NvmeRequest make_identify_request(nvme::IdentifyPage page, VolumeId volume = 0) {
+    NvmeRequest request = make_admin_request(nvme::AdminOpcode::kIdentify, static_cast<uint32_t>(page));
+    request.command.namespace_id = volume;
+    request.read_length = nvme::kIdentifySize;
+    return request;
+}
+
 NvmeRequest make_enable_request() {
     return {.command = {.opcode = nvme::kFabricsOpcode,
                         .namespace_id = static_cast<uint32_t>(nvme::FabricsType::kPropertySet),
@@ -111,8 +118,15 @@ private:
         options_.io_queue_count = 1 + std::min<uint32_t>(last_queue_index, granted->result & UINT16_MAX);
         CO_RETURN_IF_ERROR(co_await execute_admin_request(
             make_feature_request(nvme::Feature::kAsyncEventConfiguration, nvme::kEnableAnaNotice)));
+        const Result<NvmeReply> identity =
+            co_await get_admin_queue().execute(make_identify_request(nvme::IdentifyPage::kController));
+        CO_RETURN_IF_ERROR(identity.status());
+        const auto capsule_unit_count =
+            load_object<uint32_t>(identity->read_data.get_span().subspan(nvme::kCapsuleSizeOffset));
         while (queues_.size() <= options_.io_queue_count) {
             CO_RETURN_IF_ERROR((co_await add_queue(static_cast<uint16_t>(connected->result))).status());
+            queues_.back()->set_max_in_capsule_size(capsule_unit_count * nvme::kCapsuleSizeUnit -
+                                                    sizeof(nvme::Command));
         }
         co_return Status();
     }
@@ -193,11 +207,8 @@ Task<BlockClientResult> NvmeHost::open_namespace(VolumeId volume) {
         association_ = association = std::make_shared<NvmeAssociation>(executor, network_, options_);
     }
     CO_RETURN_IF_ERROR(co_await association->wait_until_ready());
-    NvmeRequest identify =
-        make_admin_request(nvme::AdminOpcode::kIdentify, static_cast<uint32_t>(nvme::IdentifyPage::kNamespace));
-    identify.command.namespace_id = volume;
-    identify.read_length = nvme::kIdentifySize;
-    const Result<NvmeReply> reply = co_await association->get_admin_queue().execute(std::move(identify));
+    const Result<NvmeReply> reply =
+        co_await association->get_admin_queue().execute(make_identify_request(nvme::IdentifyPage::kNamespace, volume));
     CO_RETURN_IF_ERROR(reply.status());
     const auto lba_count = load_object<uint64_t>(reply->read_data.get_span());
     if (lba_count == 0) co_return make_error(StatusCode::kNotFound, "namespace {} is inactive", volume);

@@ -64,7 +64,7 @@ void NvmeQueue::send_command(PendingCommand pending) {
     nvme::CommandPdu pdu{.command = request.command};
     pdu.command.data.length = request.write_data.size() + request.read_length;
     Buffer capsule_data;
-    if (request.write_data.size() <= nvme::kMaxInCapsuleSize) capsule_data = std::move(request.write_data);
+    if (request.write_data.size() <= max_in_capsule_size_) capsule_data = std::move(request.write_data);
     if (!capsule_data.empty()) pdu.command.data.type = nvme::kSglInCapsule;
     if (request.read_length > 0) pending.read_data = Buffer::allocate(request.read_length);
     pdu.header = make_header<nvme::CommandPdu>(PduType::kCommand, capsule_data.size());

@@ -35,6 +35,7 @@ public:
 
     using StreamClient::close_stream;
     using StreamClient::is_open;
+    void set_max_in_capsule_size(uint32_t size) { max_in_capsule_size_ = size; }
 
 private:
     enum class Field { kCommonHeader, kHeader, kData };
@@ -60,6 +61,7 @@ private:
     const uint32_t queue_size_;
     Callback<> on_failure_;
     Promise<Status> initialized_;
+    uint32_t max_in_capsule_size_ = 8 * kKiB;  // Every controller accepts this for Connect and admin commands.
     uint32_t max_data_length_ = 0;
     PendingTable<PendingCommand> pending_;
     std::deque<PendingCommand> waiting_;

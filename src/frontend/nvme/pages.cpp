@@ -48,8 +48,8 @@ void store_io_controller_fields(Bytes& page, uint32_t shard_count) {
     store_field<uint16_t>(page, 526, kAtomicWriteUnit);    // AWUN
     store_field<uint16_t>(page, 528, kAtomicWriteUnit);    // AWUPF
     store_field<uint32_t>(page, 540, kMaxNamespaceCount);  // MNAN
-    store_field<uint32_t>(page, 1792, (sizeof(Command) + kMaxInCapsuleSize) / 16);  // IOCCSZ
-    store_field<uint32_t>(page, 1796, sizeof(Completion) / 16);                     // IORCSZ
+    store_field<uint32_t>(page, kCapsuleSizeOffset, (sizeof(Command) + kMaxInCapsuleSize) / kCapsuleSizeUnit);
+    store_field<uint32_t>(page, 1796, sizeof(Completion) / kCapsuleSizeUnit);  // IORCSZ
 }
 
 }  // namespace

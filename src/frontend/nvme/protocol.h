@@ -274,7 +274,9 @@ struct DatasetRange {
 // The array's limits, as its Identify data reports them.
 
 constexpr uint32_t kLbaSize = kSectorSize;
-constexpr uint32_t kMaxInCapsuleSize = 16 * kKiB;
+constexpr uint32_t kMaxInCapsuleSize = 64 * kKiB;  // So that a large commit needs no round trip for its data.
+constexpr size_t kCapsuleSizeOffset = 1792;  // Of IOCCSZ in Identify Controller, which counts kCapsuleSizeUnit bytes.
+constexpr uint32_t kCapsuleSizeUnit = 16;
 constexpr uint32_t kMaxDataSize = 1 * kMiB;
 constexpr uint32_t kMaxQueueSize = 128;
 constexpr uint32_t kMaxIoQueueCount = 64;
