@@ -19,7 +19,6 @@ double get_limiting_backpressure(const ShardStatus& shard) {
 
 // Absent if the drive group receives no writes.
 std::optional<uint64_t> estimate_seconds_until_logs_fill(const ArrayStatus& status, size_t drive_group) {
-    constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
     double write_rate = 0;
     double backpressure = 1;
     for (const ShardStatus& shard : status.shards) {

@@ -146,6 +146,7 @@ struct IoResult {
     Buffer data;                        // For kRead.
     ReadVersion version;                // For a piece of a kRead.
     uint8_t backpressure = 0;           // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
+    uint8_t bulk_backpressure = 0;      // Likewise, the one that keeps bulk writes out of the reserved log space.
     bool is_backlogged = false;         // Its flow was, when its last piece started.
     std::vector<Buffer> data_pieces;    // Replaces `data` for a kRead that was split, so that no copy joins the pieces.
     uint64_t refusal_number = 0;        // For kNeedsProof. See data_path/refusal_table.h.
@@ -153,7 +154,8 @@ struct IoResult {
 
     // Returns the consecutive parts of a kRead's data.
     std::span<Buffer> get_read_data() { return data_pieces.empty() ? std::span(&data, 1) : std::span(data_pieces); }
-    VDARRAY_FIELDS(status, proof_id, extents, version, backpressure, refusal_number, local_mutation_count)
+    VDARRAY_FIELDS(status, proof_id, extents, version, backpressure, bulk_backpressure, refusal_number,
+                   local_mutation_count)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;

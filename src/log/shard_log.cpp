@@ -207,7 +207,7 @@ std::vector<uint64_t> ShardLog::list_checked_verifications() const {
 Task<> ShardLog::run_drive_monitor() {
     while (true) {
         follow_drive_audits();
-        backpressure_ = compute_backpressure();
+        update_backpressure();
         co_await drives_.get_updated().wait();
         const SlotMask former_members = get_candidate_slots() | get_vacant_slots() | retired_slots_;
         bool is_flush_requested = false;
@@ -221,17 +221,22 @@ Task<> ShardLog::run_drive_monitor() {
 }
 
 // A record needs kWriteQuorum members with room, so the fullest members do not count.
-double ShardLog::compute_backpressure() const {
-    if (get_root().ranges.size() >= kMaxRangeCount) return 1;
+void ShardLog::update_backpressure() {
+    uint64_t capacity = 0;
     std::array<double, kDriveGroupSize> fills;
     fills.fill(1);
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const DriveHeartbeat::Reply& report = drives_.get_report(slot);
         if (!has_slot(queue_.get_voters(), slot) || report.log_capacity_bytes == 0) continue;
+        capacity += report.log_capacity_bytes;
         fills[slot] = static_cast<double>(report.log_used_bytes) / static_cast<double>(report.log_capacity_bytes);
     }
     std::ranges::sort(fills);
-    return std::clamp((fills[kWriteQuorum - 1] - kSlowdownLogFill) / (kStallLogFill - kSlowdownLogFill), 0.0, 1.0);
+    const double fill = get_root().ranges.size() >= kMaxRangeCount ? 1 : fills[kWriteQuorum - 1];
+    backpressure_ = std::clamp((fill - kSlowdownLogFill) / (kStallLogFill - kSlowdownLogFill), 0.0, 1.0);
+    // The fills are up to a heartbeat interval old, so a volume gets the remaining space over a whole second.
+    const double remaining_bytes = std::max(0.0, kMaxBulkLogFill - fill) * capacity / kLogBytesPerWrittenByte;
+    bulk_rate_limit_ = fill < kBulkSlowdownLogFill ? std::nullopt : std::optional(remaining_bytes);
 }
 
 std::string ShardLog::describe_stall() const {

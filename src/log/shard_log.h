@@ -9,9 +9,13 @@
 
 namespace vdarray {
 
+constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
 // Between these fills of the log devices, backpressure rises from 0 to 1.
 constexpr double kSlowdownLogFill = 0.80;
 constexpr double kStallLogFill = 0.97;
+// Between these fills, the rate of bulk writes falls to its minimum. The remaining space is reserved for other writes.
+constexpr double kBulkSlowdownLogFill = 0.50;
+constexpr double kMaxBulkLogFill = 0.85;
 
 struct LogChange {
     LogProgress progress;
@@ -92,6 +96,8 @@ public:
 
     // 0 while the log devices have room, rising to 1 as they fill.
     double get_backpressure() const { return backpressure_; }
+    // In bytes per second and volume. Absent below kBulkSlowdownLogFill.
+    std::optional<double> get_bulk_rate_limit() const { return bulk_rate_limit_; }
     // Empty unless writes are stalled.
     std::string describe_stall() const;
     // Meaningful while describe_stall() is not empty.
@@ -115,7 +121,7 @@ private:
     Task<> wait_for_other_tail_holders();
     Task<> run_drive_monitor();
     void follow_drive_audits();
-    double compute_backpressure() const;
+    void update_backpressure();
     bool can_admit_drives() const;
     SlotMask get_vacant_slots() const;
     SlotMask get_evicted_slots() const;
@@ -139,6 +145,7 @@ private:
     Instant record_commit_time_ = Instant::min();
     mutable Condition restart_confirmed_;
     double backpressure_ = 0;
+    std::optional<double> bulk_rate_limit_;
     SlotMask retired_slots_ = 0;  // The root still names their members, which get no more records.
     // Each process, its last audit number and its last verification id.
     std::array<std::tuple<Member, uint64_t, uint64_t>, kDriveGroupSize> drive_audits_;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/mutation.h"
+#include "controller/data_path/scheduler/rate_limits.h"
 #include "store/manifest.h"
 #include "store/record_encoder.h"
 
@@ -249,6 +250,8 @@ void ShardOwner::report_mutation_result(const PieceId& id, IoResult&& result) {
         record_mutation_progress();
     result.local_mutation_count = local_mutations_.get_count();
     result.backpressure = static_cast<uint8_t>(get_backpressure() * UINT8_MAX);
+    if (const std::optional<double> rate = log_.get_bulk_rate_limit())
+        result.bulk_backpressure = static_cast<uint8_t>(compute_limiting_backpressure(*rate) * UINT8_MAX);
     listener_.on_piece_result(id, std::move(result));
 }
 

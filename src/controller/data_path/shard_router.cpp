@@ -264,7 +264,10 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
     lane.last_result_time = executor_->get_time();
-    if (id.is_mutation) backpressure_ = result.backpressure;
+    if (id.is_mutation) {
+        backpressure_ = result.backpressure;
+        bulk_backpressure_ = result.bulk_backpressure;
+    }
     const bool is_backlogged = piece.charge.flow_class == FlowClass::kBacklogged;
     release_charge(lane, piece, result.status == IoStatus::kOk ? std::optional(lane.last_result_time) : std::nullopt);
     const WriterKey writer_key = get_writer_key(piece.parent->io);

@@ -60,6 +60,7 @@ public:
     // The rest is for RequestScheduler.
     // Between 0 and 1, as of the owner's last result.
     double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
+    double get_bulk_backpressure() const { return static_cast<double>(bulk_backpressure_) / UINT8_MAX; }
     // If this returns false, a piece in that direction is open, the router drains, or `request` is suspended or about
     // to be removed.
     bool can_start_piece(const Flow& flow, const RoutedRequest& request) const;
@@ -143,6 +144,7 @@ private:
     Lane mutations_;
     Lane reads_;
     uint8_t backpressure_ = 0;
+    uint8_t bulk_backpressure_ = 0;
     uint64_t local_mutation_count_ = 0;                   // The highest that the current owner has reported.
     bool has_unconfirmed_pieces_ = false;                 // `removal_timer_` then retries their confirmation.
     RequestScheduler::RequestList unscheduled_requests_;  // Between leave_worker and join_worker.

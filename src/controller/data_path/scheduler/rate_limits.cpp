@@ -23,14 +23,26 @@ double compute_seconds(double amount, uint64_t limit_per_second) {
 
 Duration convert_seconds(double seconds) { return Duration(std::llround(seconds * std::nano::den)); }
 
+Duration compute_backpressure_delay(double size, double backpressure) {
+    const double rate = kMaxBytesPerSecond * std::exp2(-kRateHalvingCount * backpressure);
+    return convert_seconds(std::max<double>(size, kSectorSize) / rate);
+}
+
 double get_piece_data_size(const RoutedRequest& request, uint32_t piece_index) {
     return get_data_size(request.io) == 0 ? 0 : request.get_piece_range(piece_index).length;
+}
+
+// A busy volume of 4 KiB writes is backlogged after a stall too, and a copy with one large request open is sparse.
+bool has_bulk_backpressure(const Flow& flow) {
+    if (!flow.key.is_mutation || flow.router->get_bulk_backpressure() == 0 || flow.is_log) return false;
+    return flow.get_next_request().piece_count > 1 ||
+           (flow.flow_class == FlowClass::kBacklogged && flow.get_next_cost() > kBlockSize);
 }
 
 }  // namespace
 
 double compute_limiting_backpressure(double bytes_per_second) {
-    return std::clamp(std::log2(kMaxBytesPerSecond / bytes_per_second) / kRateHalvingCount, 0.0, 1.0);
+    return std::clamp(std::log2(kMaxBytesPerSecond / std::max(bytes_per_second, 1.0)) / kRateHalvingCount, 0.0, 1.0);
 }
 
 void RateLimits::set_volume_limits(const Catalog& catalog) {
@@ -53,7 +65,9 @@ void RateLimits::set_volume_limits(const Catalog& catalog) {
 }
 
 bool RateLimits::try_to_admit(Flow& flow) {
-    if (flow.passed_limit_count == 0 && flow.key.is_mutation && flow.router->get_backpressure() > 0) {
+    if (flow.passed_limit_count == 0 && has_bulk_backpressure(flow)) {
+        if (!try_to_pass(Kind::kBulkBackpressure, flow)) return false;
+    } else if (flow.passed_limit_count == 0 && flow.key.is_mutation && flow.router->get_backpressure() > 0) {
         const bool is_sparse = flow.flow_class == FlowClass::kSparse || flow.is_log;
         if (!try_to_pass(is_sparse ? Kind::kSparseBackpressure : Kind::kBacklogBackpressure, flow)) return false;
     }
@@ -62,7 +76,9 @@ bool RateLimits::try_to_admit(Flow& flow) {
 }
 
 bool RateLimits::is_limited(const Flow& flow) const {
-    return (flow.key.is_mutation && flow.router->get_backpressure() > 0) || has_volume_limit(flow.key.volume);
+    return (flow.key.is_mutation &&
+            (flow.router->get_backpressure() > 0 || flow.router->get_bulk_backpressure() > 0)) ||
+           has_volume_limit(flow.key.volume);
 }
 
 bool RateLimits::TokenBucket::is_exempt(const Flow& flow) const {
@@ -123,10 +139,12 @@ Duration RateLimits::compute_piece_duration(Kind kind, const Flow& flow) const {
     if (kind != Kind::kAdministrator) {
         const double size = get_piece_data_size(request, request.next_piece_index);
         double backpressure = flow.router->get_backpressure();
-        if (kind == Kind::kSparseBackpressure)
+        if (kind == Kind::kSparseBackpressure ||
+            (kind == Kind::kBulkBackpressure && flow.flow_class == FlowClass::kSparse))
             backpressure = (backpressure - kMinSparseBackpressure) / (1 - kMinSparseBackpressure);
-        const double rate = kMaxBytesPerSecond * std::exp2(-kRateHalvingCount * backpressure);
-        return std::min(convert_seconds(std::max<double>(size, kSectorSize) / rate), kMaxBackpressureDelay);
+        const Duration delay = std::min(compute_backpressure_delay(size, backpressure), kMaxBackpressureDelay);
+        if (kind != Kind::kBulkBackpressure) return delay;
+        return std::max(delay, compute_backpressure_delay(size, flow.router->get_bulk_backpressure()));
     }
     return compute_volume_limit_duration(request, request.next_piece_index);
 }

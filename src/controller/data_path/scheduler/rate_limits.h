@@ -30,7 +30,7 @@ public:
     void remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove);
 
 private:
-    enum class Kind : uint8_t { kSparseBackpressure, kBacklogBackpressure, kAdministrator };
+    enum class Kind : uint8_t { kSparseBackpressure, kBacklogBackpressure, kBulkBackpressure, kAdministrator };
     using Key = std::pair<VolumeId, Kind>;
 
     struct VolumeLimit {
