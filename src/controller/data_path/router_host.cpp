@@ -10,7 +10,7 @@ RouterHost::RouterHost(const Runtime& runtime, const WorkerContext& context, siz
       context_(context),
       worker_index_(worker_index),
       listener_(listener),
-      scheduler_(runtime.executor) {
+      scheduler_(runtime.executor, {context.delay_reports, worker_index}) {
     for (size_t shard = 0; shard < homes_.size(); ++shard) homes_[shard] = context.get_initial_home(shard);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/thread_layout.h"
+#include "controller/data_path/scheduler/delay_controller.h"
 #include "controller/volume_service.h"
 #include "log/takeover.h"
 #include "store/store.h"
@@ -30,6 +31,8 @@ struct WorkerContext {
     TaskScope& control_tasks;
     const KeyRing& data_keys;
     ControlPlane* control_plane = nullptr;
+    std::shared_ptr<DelayController::Reports> delay_reports =
+        std::make_shared<DelayController::Reports>(config.controller.worker_count);
     std::vector<Worker*> workers;
     std::vector<BackgroundThread> background_threads;
     std::vector<BackgroundThread> bulk_read_threads;

@@ -9,6 +9,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kBaseLatency = 400us;
+constexpr VolumeId kOtherWorkerVolume = 1000;  // In shard 2, which has its own scheduler.
 constexpr Duration kTimePerByte = 1ns;
 constexpr uint64_t kBytesPerSecond = 1s / kTimePerByte;
 
@@ -29,7 +30,8 @@ struct Client {
     std::vector<Duration> latencies;
 };
 
-// The owners of both shards share one FIFO queue with a fixed bandwidth. A volume's shard is its parity.
+// The owners of all shards share one FIFO queue with a fixed bandwidth. A volume's shard is its parity, except for
+// kOtherWorkerVolume.
 class RequestSchedulerTest : public testing::Test, ShardRouter::Listener {
 protected:
     RequestSchedulerTest() {
@@ -43,14 +45,14 @@ protected:
             std::max(transfer_end_time, executor.get_time()) + kTimePerByte * get_data_size(piece.request);
         if (step_piece_count++ == 0) executor.add_timer(executor.get_time(), [this] { step_piece_count = 0; });
         max_step_piece_count = std::max(max_step_piece_count, step_piece_count);
-        const Instant result_time = transfer_end_time + kBaseLatency + step_duration - 1ns;
+        const Instant result_time = transfer_end_time + base_latency + step_duration - 1ns;
         executor.add_timer(result_time - result_time.time_since_epoch() % step_duration, [this, id = piece.id] {
             routers.at(id.shard).complete_piece(id, {.backpressure = backpressure});
         });
     }
 
     void submit_request(IoRequest request, Callback<IoResult> on_complete) {
-        request.shard = request.volume % routers.size();
+        request.shard = request.volume == kOtherWorkerVolume ? 2 : request.volume % 2;
         if (request.operation == IoOperation::kWrite) request.data = data.get_slice(0, request.length);
         routers.at(request.shard).submit(request, std::move(on_complete));
     }
@@ -86,12 +88,16 @@ protected:
 
     Simulation simulation;
     Executor& executor = simulation.get_runtime().executor;
-    RequestScheduler scheduler{executor};
-    std::array<ShardRouter, 2> routers{ShardRouter(simulation.get_runtime(), 0, scheduler, *this),
-                                       ShardRouter(simulation.get_runtime(), 0, scheduler, *this)};
+    const std::shared_ptr<DelayController::Reports> delay_reports = std::make_shared<DelayController::Reports>(2);
+    RequestScheduler scheduler{executor, {delay_reports, 0}};
+    RequestScheduler other_scheduler{executor, {delay_reports, 1}};
+    std::array<ShardRouter, 3> routers{ShardRouter(simulation.get_runtime(), 0, scheduler, *this),
+                                       ShardRouter(simulation.get_runtime(), 0, scheduler, *this),
+                                       ShardRouter(simulation.get_runtime(), 0, other_scheduler, *this)};
     const Buffer data = Buffer::allocate_zeroed(8 * kMiB);
     std::deque<Client> clients;
     Instant transfer_end_time;
+    Duration base_latency = kBaseLatency;
     Duration step_duration = 1ns;  // Results arrive at multiples of this.
     size_t step_piece_count = 0;
     size_t max_step_piece_count = 0;
@@ -113,6 +119,34 @@ TEST_F(RequestSchedulerTest, LogPassesACheckpointOnItsConnection) {
     measure_one_second();
     EXPECT_LT(log.compute_p99(), kBaseLatency + 300us);
     EXPECT_GT(checkpoint.count_bytes() + log.count_bytes(), kBytesPerSecond * 0.8);
+}
+
+TEST_F(RequestSchedulerTest, BulkWritesYieldToCommitsOnAnotherWorker) {
+    const Client& bulk = add_client({.volume = kOtherWorkerVolume, .length = kMiB, .queue_depth = 4});
+    measure_one_second();
+    Client& log = add_client({.length = 16 * kKiB, .is_log = true});
+    measure_one_second();
+    EXPECT_LT(log.compute_p99(), kBaseLatency + 300us);
+    EXPECT_GT(bulk.count_bytes(), kBytesPerSecond * 0.8);
+}
+
+TEST_F(RequestSchedulerTest, BackupYieldsToCommitsWithoutPageReads) {
+    const Client& backup = add_client({.operation = IoOperation::kRead, .length = kMiB, .queue_depth = 8});
+    Client& log = add_client({.length = 16 * kKiB, .is_log = true});
+    measure_one_second();
+    EXPECT_LT(log.compute_p99(), kBaseLatency + kTimePerByte * 2 * kMinBacklogLimits[0]);
+    EXPECT_GT(backup.count_bytes(), kBytesPerSecond * 0.8);
+}
+
+TEST_F(RequestSchedulerTest, BacklogRegainsItsRateAfterTheBaseLatencyRises) {
+    const Client& bulk = add_client({.length = kMiB, .queue_depth = 4});
+    Client& log = add_client({.queue_depth = 4, .is_log = true});
+    measure_one_second();
+    base_latency = 2 * kBaseLatency;
+    simulation.run_for(3s);
+    measure_one_second();
+    EXPECT_LT(log.compute_p99(), base_latency * 3 / 2);
+    EXPECT_GT(bulk.count_bytes(), kBytesPerSecond * 0.8);
 }
 
 TEST_F(RequestSchedulerTest, BurstOfASparseFlowPassesTheBacklogs) {
@@ -333,7 +367,7 @@ TEST_F(RequestSchedulerTest, CancellingAMutationReleasesThoseThatOverlapIt) {
 TEST_F(RequestSchedulerTest, RequestsWithoutAVolumeStartInTheRouterOfTheirShard) {
     constexpr size_t kRequestCount = 64;
     for (size_t index = 0; index < kRequestCount; ++index) {
-        const ShardId shard = index % routers.size();
+        const ShardId shard = index % 2;
         routers.at(shard).submit({IoOperation::kEnforceCatalog, shard},
                                  [this](IoResult result) { statuses.push_back(result.status); });
     }

@@ -7,23 +7,14 @@
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kMaxSize = 4 * kMiB;
 constexpr uint64_t kMaxSparseCost = 512 * kKiB;
-constexpr int kTargetLatencyPercent = 140;
-// Without a sparse flow for this long, there is no latency to protect.
-constexpr Duration kSparseIdleTimeout = 100ms;
 constexpr Duration kOverloadWaitingTime = 100ms;
 constexpr uint64_t kOverloadSize = 1 * kMiB;
 constexpr Duration kOverloadDuration = 500ms;  // Long enough to empty the queue.
 constexpr uint64_t kSizePerSparsePiece = 2 * kBlockSize;
-constexpr int kSamplesBelowPerSampleAbove = 19;  // At the 95th percentile.
 constexpr int kGainDivisor = 16;
 
 int64_t get_period_number(Instant time) { return time.time_since_epoch() / CongestionWindow::kPeriod; }
-
-void update_median(Duration& estimate, Duration sample) {
-    estimate += sample > estimate ? estimate / 256 + 1ns : -estimate / 256;
-}
 
 }  // namespace
 
@@ -45,7 +36,7 @@ void CongestionWindow::record_waiting_time(Duration duration) {
 // The lower bounds let busy volumes of small requests catch up, even if the latency stays above its target. The second
 // falls with the size of the pieces, so that bulk transfers yield in an overload.
 uint64_t CongestionWindow::get_backlog_limit() const {
-    return std::max({size_, min_piece_count_ * mean_backlog_cost_, proportional_size_ * kBlockSize / mean_backlog_cost_,
+    return std::max({std::min(size_, max_size_), proportional_size_ * kBlockSize / mean_backlog_cost_,
                      is_overloaded() ? kOverloadSize : 0});
 }
 
@@ -60,6 +51,8 @@ PieceCharge CongestionWindow::add_piece(FlowClass flow_class, uint32_t cost) {
     proportional_size_ = (63 * proportional_size_ + size) / 64;
     get_open_cost(flow_class).by_age[0] += cost;
     if (flow_class == FlowClass::kBacklogged) {
+        backlog_size_ += cost;
+        peak_backlog_size_ = std::max(peak_backlog_size_, backlog_size_);
         mean_backlog_cost_ =
             ((kGainDivisor - 1) * mean_backlog_cost_ + std::min<uint64_t>(cost, kReadPieceSize)) / kGainDivisor;
         // A window is spread over most of a round trip, so that no batch carries all of it.
@@ -71,6 +64,7 @@ PieceCharge CongestionWindow::add_piece(FlowClass flow_class, uint32_t cost) {
 }
 
 void CongestionWindow::remove_piece(const PieceCharge& charge) {
+    if (charge.flow_class == FlowClass::kBacklogged) backlog_size_ -= charge.cost;
     auto& costs = get_open_cost(charge.flow_class).by_age;
     const size_t age = period_number_ - get_period_number(charge.start_time);
     if (age >= costs.size()) return;
@@ -78,27 +72,9 @@ void CongestionWindow::remove_piece(const PieceCharge& charge) {
     sparse_counts_.by_age[age] -= charge.flow_class == FlowClass::kSparse;
 }
 
-void CongestionWindow::record_latency(const PieceCharge& charge) {
-    const Duration latency = now_ - charge.start_time;
-    if (charge.flow_class == FlowClass::kBacklogged) {
-        mean_backlog_latency_ += (std::min(latency, kPeriod) - mean_backlog_latency_) / kGainDivisor;
-        if (now_ - sparse_completion_time_ > kSparseIdleTimeout) grow_if_used(charge.cost / kGainDivisor);
-        return;
-    }
-    sparse_completion_time_ = now_;
-    update_median(sparse_latency_, latency);
-    if (!charge.was_backlog_open) update_median(unloaded_latency_, latency);
-    unloaded_latency_ = std::min(unloaded_latency_, sparse_latency_);
-    if (latency > unloaded_latency_ * kTargetLatencyPercent / 100) {
-        size_ = std::max(min_size_, size_ - size_ / kGainDivisor);
-    } else {
-        grow_if_used(size_ / kGainDivisor / kSamplesBelowPerSampleAbove);
-    }
-}
-
-// A window that is not in use has not been measured.
-void CongestionWindow::grow_if_used(uint64_t increment) {
-    if (2 * backlogged_.get_total() >= size_) size_ = std::min(size_ + increment, kMaxSize);
+void CongestionWindow::record_backlog_latency(const PieceCharge& charge) {
+    mean_backlog_latency_ += (std::min(now_ - charge.start_time, kPeriod) - mean_backlog_latency_) / kGainDivisor;
+    if (size_ < max_size_ && 2 * backlogged_.get_total() >= size_) size_ += charge.cost / kGainDivisor;
 }
 
 }  // namespace vdarray

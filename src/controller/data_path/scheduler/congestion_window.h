@@ -1,10 +1,9 @@
 // Limits what a worker has open in one direction, so that the queues after its scheduler stay short.
-//
-// The latency of sparse flows' pieces measures all of those queues together. The window of backlogged flows grows until
-// its 95th percentile is a fixed multiple of its median without them. See journal/request-scheduler.md.
+// The window of backlogged flows grows with use, up to the limit that DelayController sets.
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "controller/data_path/scheduler/piece_charge.h"
 
@@ -16,13 +15,14 @@ public:
     // or for the bucket, and must not delay other shards.
     static constexpr Duration kPeriod = 4ms;
 
-    // The window holds at least `min_size` bytes, and `min_piece_count` backlogged pieces of the mean size.
-    CongestionWindow(uint64_t min_size, uint64_t min_piece_count)
-        : min_size_(min_size), min_piece_count_(min_piece_count), size_(min_size) {}
+    explicit CongestionWindow(uint64_t size) : max_size_(size), size_(size) {}
+
+    void set_max_size(uint64_t size) { max_size_ = size; }
+    // Returns the most that backlogged flows have had open since the last call, whatever its age.
+    uint64_t take_peak_backlog_size() { return std::exchange(peak_backlog_size_, backlog_size_); }
 
     // The other methods use this time.
     void set_time(Instant now);
-    bool has_recent_backlog() const { return now_ < paced_start_time_ + 2 * kPeriod; }
     bool is_overloaded() const { return now_ < overload_end_time_; }
     bool has_room_for_sparse_flows() const;
     // Is 0 if only the pieces of stalled shards are open.
@@ -34,11 +34,9 @@ public:
     PieceCharge add_piece(FlowClass flow_class, uint32_t cost);
     void remove_piece(const PieceCharge& charge);
     // Call before remove_piece, if the piece was successful.
-    void record_latency(const PieceCharge& charge);
+    void record_backlog_latency(const PieceCharge& charge);
 
 private:
-    static constexpr Duration kInitialLatency = 500us;
-
     struct OpenCost {
         uint64_t get_total() const { return by_age[0] + by_age[1]; }
 
@@ -47,11 +45,11 @@ private:
 
     OpenCost& get_open_cost(FlowClass flow_class) { return flow_class == FlowClass::kSparse ? sparse_ : backlogged_; }
     uint64_t get_backlog_limit() const;
-    void grow_if_used(uint64_t increment);
 
-    const uint64_t min_size_;
-    const uint64_t min_piece_count_;
-    uint64_t size_;
+    uint64_t max_size_;
+    uint64_t size_;  // Can exceed `max_size_`.
+    uint64_t backlog_size_ = 0;
+    uint64_t peak_backlog_size_ = 0;
     Instant now_;
     int64_t period_number_ = 0;
     OpenCost sparse_;
@@ -61,10 +59,7 @@ private:
     uint64_t mean_backlog_cost_ = kBlockSize;  // Of a piece.
     Instant overload_end_time_;
     Instant paced_start_time_;
-    Instant sparse_completion_time_;
     Duration mean_backlog_latency_{};
-    Duration sparse_latency_ = kInitialLatency;    // The median.
-    Duration unloaded_latency_ = kInitialLatency;  // The same, of pieces that started while no backlog was open.
 };
 
 }  // namespace vdarray

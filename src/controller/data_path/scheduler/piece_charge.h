@@ -14,7 +14,6 @@ struct PieceCharge {
     Instant start_time;
     uint32_t cost = 0;
     FlowClass flow_class = FlowClass::kSparse;
-    bool was_backlog_open = false;  // Shortly before `start_time`, in either direction.
 };
 
 }  // namespace vdarray

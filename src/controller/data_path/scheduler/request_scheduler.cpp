@@ -18,10 +18,6 @@ constexpr unsigned kBurstCreditIndexBitCount = 14;
 constexpr size_t kMaxIdleFlowCount = 1024;   // Beyond one per active flow.
 constexpr uint16_t kLargeRequestStream = 2;  // Detected streams have odd ids.
 constexpr uint16_t kZeroRangeStream = 4;     // So that writes do not wait behind the many ranges of a discard.
-// A written byte is sent 2.5 times, and is flushed later.
-constexpr uint64_t kMinMutationWindowSize = 64 * kKiB;
-constexpr uint64_t kMinReadWindowSize = 256 * kKiB;
-constexpr uint64_t kMinReadWindowPieceCount = 10;  // Large pieces spend most of their time outside the worker.
 // If a whole backlog of reads were started, their state would leave the CPU's cache, and the worker would be slowest
 // when it is behind. See journal/read-path.md.
 constexpr size_t kMaxReadsPerStep = 16;
@@ -57,19 +53,17 @@ bool is_step_full(const Flow& next_flow, size_t step_piece_count, size_t max_ste
 
 }  // namespace
 
-RequestScheduler::RequestScheduler(Executor& executor)
+RequestScheduler::RequestScheduler(Executor& executor, DelayController delays)
     : executor_(executor),
       burst_credits_(1U << kBurstCreditIndexBitCount),
-      mutations_{CongestionWindow(kMinMutationWindowSize, 1), kMaxRecordPayload, {}, {kMaxBackloggedMutationsPerStep}},
-      reads_{CongestionWindow(kMinReadWindowSize, kMinReadWindowPieceCount),
-             kReadPieceSize,
-             {kMaxReadsPerStep},
-             {kMaxReadsPerStep}},
+      mutations_{CongestionWindow(kMinBacklogLimits[1]), kMaxRecordPayload, {}, {kMaxBackloggedMutationsPerStep}},
+      reads_{CongestionWindow(kMinBacklogLimits[0]), kReadPieceSize, {kMaxReadsPerStep}, {kMaxReadsPerStep}},
       limits_(executor,
               [this](Flow& flow) {
                   activate_flow(flow);
                   dispatch_flows(get_direction(flow));
               }),
+      delays_(std::move(delays)),
       timer_(executor) {}
 
 void RequestScheduler::set_volume_limits(const Catalog& catalog) {
@@ -207,8 +201,10 @@ RequestScheduler::RequestList RequestScheduler::remove_requests(
 
 void RequestScheduler::release_charge(const PieceCharge& charge, bool should_record_latency, Instant now) {
     CongestionWindow& window = get_direction(*charge.flow).window;
-    window.set_time(now);
-    if (should_record_latency) window.record_latency(charge);
+    const bool is_sparse = charge.flow_class == FlowClass::kSparse;
+    if (should_record_latency && is_sparse) delays_.record_latency(charge.start_time, now);
+    set_window_time(now);
+    if (should_record_latency && !is_sparse) window.record_backlog_latency(charge);
     window.remove_piece(charge);
     charge.flow->open_cost -= charge.cost;
     active_flow_count_ -= charge.flow->is_idle();
@@ -261,6 +257,11 @@ void RequestScheduler::erase_idle_flows() {
 void RequestScheduler::set_window_time(Instant now) {
     mutations_.window.set_time(now);
     reads_.window.set_time(now);
+    if (!delays_.is_update_due(now)) return;
+    const auto [read_limit, mutation_limit] = delays_.update_limits(
+        {reads_.window.take_peak_backlog_size(), mutations_.window.take_peak_backlog_size()}, now);
+    reads_.window.set_max_size(read_limit);
+    mutations_.window.set_max_size(mutation_limit);
 }
 
 void RequestScheduler::defer_dispatch() {
@@ -390,7 +391,6 @@ bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
 PieceCharge RequestScheduler::charge_piece(Flow& flow, uint32_t cost) {
     PieceCharge charge = get_direction(flow).window.add_piece(flow.flow_class, cost);
     charge.flow = &flow;
-    charge.was_backlog_open = mutations_.window.has_recent_backlog() || reads_.window.has_recent_backlog();
     flow.passed_limit_count = 0;
     flow.waiting_cost -= cost;
     flow.open_cost += cost;

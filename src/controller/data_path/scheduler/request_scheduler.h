@@ -14,6 +14,7 @@
 
 #include "controller/data_path/range_index.h"
 #include "controller/data_path/scheduler/congestion_window.h"
+#include "controller/data_path/scheduler/delay_controller.h"
 #include "controller/data_path/scheduler/rate_limits.h"
 #include "controller/data_path/scheduler/stream_detector.h"
 #include "controller/data_path/scheduler/surge_detector.h"
@@ -24,7 +25,8 @@ class RequestScheduler {
 public:
     using RequestList = std::vector<std::shared_ptr<RoutedRequest>>;
 
-    explicit RequestScheduler(Executor& executor);
+    explicit RequestScheduler(Executor& executor,
+                              DelayController delays = {std::make_shared<DelayController::Reports>(1), 0});
 
     void set_volume_limits(const Catalog& catalog);
     bool has_volume_limit(VolumeId volume) const { return limits_.has_volume_limit(volume); }
@@ -98,6 +100,7 @@ private:
     absl::btree_multimap<uint64_t, Flow*> overlapping_flows_;
     RateLimits limits_;
     RangeIndex waiting_mutations_;  // Overlapping ones start in arrival order, even if they are in different flows.
+    DelayController delays_;
     SurgeDetector surges_;
     uint64_t next_arrival_number_ = 0;
     Instant read_arrival_time_;  // Of the last read that found no queue.
