@@ -33,7 +33,7 @@ Single workers had almost no idle time for up to a second, and commits of the vo
 | The baseline is measured during a periodic probe | It was never updated under a lasting backlog. The probe costs at most 3% of the bulk rate (computed). |
 | NVMe capsules of 64 KiB instead of 16 KiB | Commits over 16 KiB took 112 us more than smaller ones at p50, against 44 us over NBD. Waiting commands reach a worker's bound of 1 GiB up to 4 times sooner. |
 
-The only run with these changes had 1.5 to 7 CPUs stolen. Commits and page reads alone then had a p99 of 0.9 s, so it compares nothing.
+Both runs with these changes had 1.5 to 7 CPUs stolen. Commits and page reads alone then had a p99 of 0.6 and 0.9 s, and `database` 2.3 and 2.8 s, so they compare nothing.
 Bulk transfers fell to between 54 and 284 MB/s, and the data was verified.
 
 ## Not built
