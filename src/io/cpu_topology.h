@@ -1,6 +1,7 @@
 // Chooses CPUs by their physical cores and NUMA nodes.
 #pragma once
 
+#include <cstddef>
 #include <map>
 #include <vector>
 
