@@ -1,5 +1,6 @@
 #include "bench/report.h"
 
+#include <fmt/format.h>
 #include "common/units.h"
 
 namespace vdarray {

@@ -43,6 +43,7 @@ TEST_F(BucketGuardTest, OverlappingUploadsShareAReadOfTheBeaconThatStartsAfterEa
     constexpr size_t kUploadCount = 100;
     ASSERT_EQ(put_object(get_strip_key(0)), Status());
     std::set<Instant> completion_times;  // One per read of the beacon.
+    // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): the closure outlives its tasks.
     const auto upload_strip = [&](ShardId shard) -> Task<> {
         co_await sleep_for(shard * 7ms);
         const Instant start_time = runtime.executor.get_time();
