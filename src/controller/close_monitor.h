@@ -4,6 +4,7 @@
 // as an event, which a pause or a slow thread delays for any time, so this queries the socket instead.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -31,13 +32,13 @@ public:
     void mark_closed() {
         const std::scoped_lock lock(mutex_);
         stream_ = nullptr;
-        last_open_query_.reset();
+        is_last_query_open_ = false;
     }
 
     void set_disconnect_requested(bool is_requested) {
         const std::scoped_lock lock(mutex_);
         is_disconnect_requested_ = is_requested;
-        last_open_query_.reset();
+        is_last_query_open_ = false;
     }
 
     bool is_disconnect_requested() {
@@ -49,21 +50,22 @@ public:
         const std::scoped_lock lock(mutex_);
         if (stream_ == nullptr) return State::kClosed;
         const bool is_open = is_disconnect_requested_ || !stream_->is_closed_by_peer();
-        last_open_query_ = is_open ? query : std::nullopt;
+        if (query) last_query_ = *query;
+        is_last_query_open_ = is_open && query.has_value();
         return is_open ? State::kOpen : State::kPeerClosed;
     }
 
     // Returns the argument of the last query_state, if that returned kOpen and no change has been reported since.
-    std::optional<Query> get_last_open_query() {
-        const std::scoped_lock lock(mutex_);
-        return last_open_query_;
+    std::optional<Query> get_last_open_query() const {
+        return is_last_query_open_ ? std::optional(last_query_) : std::nullopt;
     }
 
 private:
+    std::atomic<bool> is_last_query_open_ = false;
+    Query last_query_;  // Only the router of the connection's shard uses it.
     std::mutex mutex_;
     const Connection* stream_;
     bool is_disconnect_requested_ = false;
-    std::optional<Query> last_open_query_;
 };
 
 }  // namespace vdarray

@@ -306,7 +306,7 @@ void ClientConnection::finish_measurement(RequestMeasurement& measurement) const
     measurement.finish(pool_.get_executor().get_time());
 }
 
-void ClientConnection::submit(ClientRequest request) {
+void ClientConnection::submit(ClientRequest&& request) {
     if (stream_ && request.io.operation == IoOperation::kWrite)
         start_write_trace(request.io.offset, request.tag, stream_->get_arrival_time().value_or(input_time_));
     if (!is_open_) return;
@@ -316,7 +316,7 @@ void ClientConnection::submit(ClientRequest request) {
     pool_.submit(*this, std::move(request));
 }
 
-void ClientConnection::handle_result(ClientRequest request, IoResult result) {
+void ClientConnection::handle_result(ClientRequest&& request, IoResult&& result) {
     has_progressed_ = true;
     if (result.status == IoStatus::kOk) finish_measurement(request.measurement);
     trace_write_result(request.io.offset, request.tag);

@@ -66,7 +66,7 @@ protected:
     // If so, the request gets IoStatus::kNoVolume and is not submitted.
     virtual bool is_request_revoked(const ClientRequest& /*request*/) const { return false; }
     // The request no longer has its data.
-    virtual void on_result(const ClientRequest& /*request*/, IoResult /*result*/) {}
+    virtual void on_result(const ClientRequest& /*request*/, IoResult&& /*result*/) {}
     // Must lead to complete_proof(), fail_proof() or close(). One proof runs at a time, for all writes that were held
     // when it began.
     virtual void start_proof() {}
@@ -124,7 +124,7 @@ protected:
     RequestMeasurement start_measurement(const Reservation& reservation);
     void finish_measurement(RequestMeasurement& measurement) const;
 
-    void submit(ClientRequest request);
+    void submit(ClientRequest&& request);
 
     // Continues the stream in the object that `factory` makes on the worker of `target`, and closes this object.
     void move_to(ConnectionPool& target, ConnectionFactory factory);
@@ -153,7 +153,7 @@ private:
     void charge_inherited_output();
     void release_sent_output();
     void release_output_charge(size_t size);
-    void handle_result(ClientRequest request, IoResult result);
+    void handle_result(ClientRequest&& request, IoResult&& result);
     void request_proof(const ProofRequest& request);
     void start_next_proof();
     void close_if_stalled();

@@ -163,7 +163,7 @@ void ConnectionPool::wake_waiting_connections() {
     }
 }
 
-void ConnectionPool::submit(ClientConnection& connection, ClientRequest request) {
+void ConnectionPool::submit(ClientConnection& connection, ClientRequest&& request) {
     if (free_request_indexes_.empty()) {
         free_request_indexes_.push_back(requests_.size());
         requests_.emplace_back();
@@ -171,7 +171,10 @@ void ConnectionPool::submit(ClientConnection& connection, ClientRequest request)
     const uint32_t index = free_request_indexes_.back();
     free_request_indexes_.pop_back();
     IoRequest io = take_owned_members(request.io);
-    requests_[index] = {&connection, std::move(request), connection.request_indexes_.size()};
+    SubmittedRequest& entry = requests_[index];
+    entry.connection = &connection;
+    entry.request = std::move(request);
+    entry.list_position = connection.request_indexes_.size();
     connection.request_indexes_.push_back(index);
     // The captures fit the 16 inline bytes of a Callback.
     get_service().submit(std::move(io), [this, index, reset_count = reset_count_](IoResult result) {
@@ -190,7 +193,7 @@ void ConnectionPool::finish_proof(const ProofRequest& request, bool is_proven) c
     get_executor().defer([&service = get_service(), request, is_proven] { service.finish_proof(request, is_proven); });
 }
 
-void ConnectionPool::complete_request(uint32_t index, IoResult result) {
+void ConnectionPool::complete_request(uint32_t index, IoResult&& result) {
     ClientConnection* connection = std::exchange(requests_[index].connection, nullptr);
     ClientRequest request = std::move(requests_[index].request);
     free_request_indexes_.push_back(index);

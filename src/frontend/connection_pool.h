@@ -57,8 +57,8 @@ private:
     void schedule_wake_up();
     void wake_waiting_connections();
 
-    void submit(ClientConnection& connection, ClientRequest request);
-    void complete_request(uint32_t index, IoResult result);
+    void submit(ClientConnection& connection, ClientRequest&& request);
+    void complete_request(uint32_t index, IoResult&& result);
     void finish_proof(const ProofRequest& request, bool is_proven) const;
 
     const FrontendWorker worker_;

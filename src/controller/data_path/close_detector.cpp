@@ -42,9 +42,9 @@ bool CloseDetector::has_access_since(const RoutedRequest& request, uint64_t acce
     });
 }
 
-void CloseDetector::record_access(const IoRequest& piece_request) {
+void CloseDetector::record_access(const IoRequest& piece_request, const CloseMonitor* close_monitor) {
     if (piece_request.length == 0 || piece_request.length > kRegionSize) return invalidate_results();
-    const Access access{++access_count_, piece_request.close_monitor.get()};
+    const Access access{++access_count_, close_monitor};
     for (const uint64_t region : list_regions(piece_request.offset, piece_request.length))
         last_accesses_[get_index(piece_request.volume, region)] = access;
 }

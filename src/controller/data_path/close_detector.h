@@ -19,7 +19,7 @@ public:
     CloseMonitor::State get_connection_state(const RoutedRequest& request, Instant now) const;
     // Call for each piece that the shard's owner receives. A piece with a close monitor requires that
     // get_connection_state has just returned kOpen.
-    void record_access(const IoRequest& piece_request);
+    void record_access(const IoRequest& piece_request, const CloseMonitor* close_monitor);
     // Call after an event that can have observed any range.
     void invalidate_results() { min_access_count_ = ++access_count_; }
 

@@ -23,7 +23,7 @@ void PieceTransport::announce_owner(ShardEpoch owner) {
     routers_.get_router(owner.shard).set_owner(owner.epoch);
 }
 
-void PieceTransport::send_piece(Piece piece) {
+void PieceTransport::send_piece(Piece&& piece) {
     if (piece.id.epoch.get_controller() == context_.controller.index) return deliver_to_owner(std::move(piece));
     if (session_view_ == Epoch{}) return;
     Buffer data = std::move(piece.request.data);
@@ -31,12 +31,12 @@ void PieceTransport::send_piece(Piece piece) {
     peer_.send(ForwardedPiece{session_view_, checksum, std::move(piece)}, std::move(data));
 }
 
-void PieceTransport::deliver_to_owner(Piece piece) {
+void PieceTransport::deliver_to_owner(Piece&& piece) {
     ShardOwner* owner = shards_.find_owner(piece.id.shard);
     if (owner != nullptr && owner->get_epoch() == piece.id.epoch) owner->submit(std::move(piece));
 }
 
-void PieceTransport::send_result(const PieceId& id, IoResult result) {
+void PieceTransport::send_result(const PieceId& id, IoResult&& result) {
     if (id.controller == context_.controller.index)
         return routers_.get_router(id.shard).complete_piece(id, std::move(result));
     if (session_view_ == Epoch{}) return;

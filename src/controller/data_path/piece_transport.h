@@ -20,8 +20,8 @@ public:
     // Tells the shard's routers on both controllers of its new local owner.
     void announce_owner(ShardEpoch owner);
     // These drop the message if its receiver is gone.
-    void send_piece(Piece piece);
-    void send_result(const PieceId& id, IoResult result);
+    void send_piece(Piece&& piece);
+    void send_result(const PieceId& id, IoResult&& result);
 
 private:
     void on_peer_connect() override {}
@@ -29,7 +29,7 @@ private:
     void on_peer_message(Channel& channel, const Message& message) override;
 
     bool is_in_session(Epoch view) const;
-    void deliver_to_owner(Piece piece);
+    void deliver_to_owner(Piece&& piece);
     void receive_announcement(Channel& channel, const Message& message);
     void receive_piece(Channel& channel, const Message& message);
     void receive_result(Channel& channel, const Message& message);

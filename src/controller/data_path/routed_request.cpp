@@ -12,7 +12,7 @@ uint32_t count_pieces(const IoRequest& request) {
 
 }  // namespace
 
-RoutedRequest::RoutedRequest(IoRequest request, Callback<IoResult> callback, Instant arrival_time)
+RoutedRequest::RoutedRequest(IoRequest&& request, Callback<IoResult>&& callback, Instant arrival_time)
     : io(std::move(request)),
       on_complete(std::move(callback)),
       arrival_time(arrival_time),

@@ -7,7 +7,7 @@
 namespace vdarray {
 
 struct RoutedRequest {
-    RoutedRequest(IoRequest request, Callback<IoResult> callback, Instant arrival_time);
+    RoutedRequest(IoRequest&& request, Callback<IoResult>&& callback, Instant arrival_time);
 
     SplitRead::Range get_piece_range(uint32_t index) const;
     // In bytes. A piece that is smaller than a block, or has no data, costs a block.

@@ -17,7 +17,7 @@ RouterHost::RouterHost(const Runtime& runtime, const WorkerContext& context, siz
 RouterHost& RouterHost::get_host(size_t worker_index) const { return context_.workers[worker_index]->get_routers(); }
 
 // A request or result that crosses a reset is dropped.
-void RouterHost::submit(IoRequest request, Callback<IoResult> on_complete) {
+void RouterHost::submit(IoRequest&& request, Callback<IoResult>&& on_complete) {
     const ShardId shard = request.shard;
     if (request.prover != nullptr && request.submission.number == 0 && is_mutation(request.operation))
         request.submission = {++submission_counts_[shard], static_cast<uint32_t>(worker_index_)};

@@ -12,7 +12,7 @@ public:
                ShardRouter::Listener& listener);
 
     // As in VolumeService.
-    void submit(IoRequest request, Callback<IoResult> on_complete);
+    void submit(IoRequest&& request, Callback<IoResult>&& on_complete);
     void cancel_requests(ShardId shard, ConnectionId connection);
     void finish_proof(const ProofRequest& request, bool is_proven);
     // Discards every request. Must be called on all workers.

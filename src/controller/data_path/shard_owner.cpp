@@ -168,7 +168,7 @@ bool ShardOwner::must_defer_mutation(const Piece& piece) const {
     return (piece.is_retry && is_replaying_headers_) || needs_later_catalog(piece.request);
 }
 
-void ShardOwner::submit(Piece piece) {
+void ShardOwner::submit(Piece&& piece) {
     if (piece.is_cancellation || piece.is_confirmation) return resolve_waiting_piece(piece);
     if (is_control_operation(piece.request.operation)) return tasks_.spawn(serve_control_request(std::move(piece)));
     load_.record_piece(piece);
@@ -277,7 +277,7 @@ bool ShardOwner::try_to_admit(Piece& piece) {
             return true;
         }
         // This check must be where the order of writes is decided.
-        const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer, executor_.get_time());
+        const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer, executor_);
         if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
             highest_request_catalog_version_ =
                 std::max(highest_request_catalog_version_, piece.request.catalog_version);

@@ -26,7 +26,7 @@ public:
     public:
         virtual ~Listener() = default;
         // Never called from inside submit(). May call submit().
-        virtual void on_piece_result(const PieceId& id, IoResult result) = 0;
+        virtual void on_piece_result(const PieceId& id, IoResult&& result) = 0;
     };
 
     // The references outlive the owner.
@@ -49,7 +49,7 @@ public:
     LogChange get_log_progress() const { return log_.get_last_change(); }
     Epoch get_epoch() const { return log_.get_root().epoch; }
     // `piece.id.epoch` must be this owner's.
-    void submit(Piece piece);
+    void submit(Piece&& piece);
     // Drops the mutations of `controller` that are not in the log yet.
     void discard_waiting_pieces(ControllerIndex controller);
 

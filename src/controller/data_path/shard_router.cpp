@@ -20,6 +20,14 @@ bool is_connection_open(const RoutedRequest& request) {
     return !request.io.close_monitor || request.io.close_monitor->query_state() == CloseMonitor::State::kOpen;
 }
 
+// The owner does not use the close monitor, and its reference count would cost two atomic operations.
+IoRequest copy_without_close_monitor(IoRequest& request) {
+    std::shared_ptr<CloseMonitor> close_monitor = std::exchange(request.close_monitor, {});
+    IoRequest copy = request;
+    request.close_monitor = std::move(close_monitor);
+    return copy;
+}
+
 }  // namespace
 
 ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler,
@@ -32,7 +40,7 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Req
       mutations_{.is_mutation = true},
       last_proof_number_(runtime.random.generate_id() / 2) {}
 
-void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
+void ShardRouter::submit(IoRequest&& request, Callback<IoResult>&& on_complete) {
     close_detector_.prefetch_region(request);
     const Instant now = executor_->get_time();
     auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), now);
@@ -194,14 +202,14 @@ void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, std::optional<Ins
 
 void ShardRouter::send_piece(Lane& lane, size_t position, bool is_known_open) {
     OpenPiece& open_piece = lane.pieces[position];
-    const RoutedRequest& parent = *open_piece.parent;
+    RoutedRequest& parent = *open_piece.parent;
     Piece piece{.id = get_piece_id(lane, position),
                 .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
                 .is_backlogged = open_piece.charge.flow_class == FlowClass::kBacklogged,
                 .known_refusal_count = refusals_.get_known_count(),
-                .request = parent.io};
+                .request = copy_without_close_monitor(parent.io)};
     if (parent.io.close_monitor && !parent.is_cancelled) {
         // A new owner knows nothing of the writes that earlier owners received after a close. Against a close while it
         // is forwarded, a write with a client id has its proof.
@@ -222,7 +230,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position, bool is_known_open) {
         request.offset = offset;
         request.length = length;
     }
-    if (is_known_open) close_detector_.record_access(request);
+    if (is_known_open) close_detector_.record_access(request, parent.io.close_monitor.get());
     listener_->send_piece(std::move(piece));
 }
 
@@ -280,7 +288,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     if (is_complete) piece.parent->complete();
 }
 
-void ShardRouter::merge_result(RoutedRequest& parent, uint32_t index, IoResult result) {
+void ShardRouter::merge_result(RoutedRequest& parent, uint32_t index, IoResult&& result) {
     if (result.status == IoStatus::kOk && parent.split_read) {
         parent.split_read->add_result(index, result);
     } else if (result.status != IoStatus::kOk || parent.piece_count == 1) {

@@ -27,12 +27,12 @@ public:
         virtual ~Listener() = default;
         // Delivers `piece` to the owner with epoch `piece.id.epoch`, or drops it if that owner is gone.
         // Must not call the router.
-        virtual void send_piece(Piece piece) = 0;
+        virtual void send_piece(Piece&& piece) = 0;
     };
 
     ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler, Listener& listener);
 
-    void submit(IoRequest request, Callback<IoResult> on_complete);
+    void submit(IoRequest&& request, Callback<IoResult>&& on_complete);
     // The pieces of these connections stop starting at once, but the completion of their requests can be delayed.
     void cancel_requests(const absl::flat_hash_set<ConnectionId>& connections);
     // Starts no more pieces of `connection`. Runs no callback, and removes its waiting requests later.
@@ -45,7 +45,7 @@ public:
     Epoch get_owner() const { return owner_epoch_; }
     void complete_piece(const PieceId& id, IoResult result);
     // Call for each piece that the owner on this worker receives from the other controller.
-    void record_forwarded_piece(const Piece& piece) { close_detector_.record_access(piece.request); }
+    void record_forwarded_piece(const Piece& piece) { close_detector_.record_access(piece.request, nullptr); }
     // Call before the owner on this worker can order the marker of a restore point.
     void record_marker_request() { close_detector_.invalidate_results(); }
 
@@ -113,7 +113,7 @@ private:
     // These take a position in `mutations_`.
     void send_resolution(size_t position);
     void confirm_piece(size_t position);
-    static void merge_result(RoutedRequest& parent, uint32_t index, IoResult result);
+    static void merge_result(RoutedRequest& parent, uint32_t index, IoResult&& result);
     bool try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent);
 
     // The next ones, with finish_proof and fail_waiting_pieces, are in shard_router_refusals.cpp.

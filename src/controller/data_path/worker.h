@@ -63,8 +63,10 @@ private:
     void on_shard_open(ShardEpoch owner) override;
     void on_shard_close(ShardId shard) override { broadcast_locality(shard, false); }
     void on_view_superseded(Epoch view) override;
-    void on_piece_result(const PieceId& id, IoResult result) override { transport_.send_result(id, std::move(result)); }
-    void send_piece(Piece piece) override { transport_.send_piece(std::move(piece)); }
+    void on_piece_result(const PieceId& id, IoResult&& result) override {
+        transport_.send_result(id, std::move(result));
+    }
+    void send_piece(Piece&& piece) override { transport_.send_piece(std::move(piece)); }
 
     void broadcast_locality(ShardId shard, bool is_local);
     void notify_frontends();

@@ -18,7 +18,7 @@ uint64_t generate_initial_token(Random& random) { return random.generate_id() / 
 
 WriterTable::WriterTable(Random& random) : random_(random), initial_token_(generate_initial_token(random)) {}
 
-uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer, Instant now) {
+uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer, const Clock& clock) {
     if (writer.host == 0) return 0;
     if (entries_.size() > kMaxEntryCount) {
         entries_.clear();
@@ -29,10 +29,11 @@ uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer,
     const bool is_new_exclusive_writer = writer.exclusive_host != 0 && entry.association != writer.association;
     if (is_new_exclusive_writer) client_ids_[{volume, writer.exclusive_host}].insert(writer.host);
     const auto contender = std::ranges::find(entry.contenders, writer.association, &Contender::association);
-    const bool is_reserved = std::any_of(entry.contenders.begin(), contender,
-                                         [now](const Contender& older) { return older.reservation_deadline > now; });
+    const bool is_reserved = std::any_of(entry.contenders.begin(), contender, [&clock](const Contender& older) {
+        return older.reservation_deadline > clock.get_time();
+    });
     if (is_reserved || (entry.association != writer.association && writer.proof_id != entry.token)) {
-        record_refusal(entry, writer, now);
+        record_refusal(entry, writer, clock.get_time());
         return entry.token;
     }
     if (contender != entry.contenders.end()) entry.contenders.erase(contender);

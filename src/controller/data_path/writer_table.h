@@ -19,7 +19,7 @@ public:
     explicit WriterTable(Random& random);
 
     // Returns 0 if the write may be appended now, and otherwise the token that it must present.
-    uint64_t admit_write(VolumeId volume, const WriterIdentity& writer, Instant now);
+    uint64_t admit_write(VolumeId volume, const WriterIdentity& writer, const Clock& clock);
 
 private:
     // An association that was refused, and has not been admitted since.

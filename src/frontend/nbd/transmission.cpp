@@ -304,7 +304,7 @@ private:
                 .measurement = std::move(measurement_)};
     }
 
-    void on_result(const ClientRequest& request, IoResult result) override {
+    void on_result(const ClientRequest& request, IoResult&& result) override {
         const bool is_read = request.io.operation == IoOperation::kRead;
         const bool is_block_status = !is_read && !is_mutation(request.io.operation);
         if (has_structured_reply(request.io.operation)) --structured_request_count_;

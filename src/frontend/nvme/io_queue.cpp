@@ -192,7 +192,7 @@ private:
         finish_request(index, CommandStatus::kSuccess);
     }
 
-    void on_result(const ClientRequest& request, IoResult result) override {
+    void on_result(const ClientRequest& request, IoResult&& result) override {
         const auto index = static_cast<CommandIndex>(request.tag);
         if (result.status != IoStatus::kOk) return finish_request(index, get_error_status(result.status));
         if (request.io.operation == IoOperation::kRead) return complete_with_data(index, result.get_read_data());

@@ -36,7 +36,7 @@ protected:
         for (ShardRouter& router : routers) router.set_owner(Epoch{1});
     }
 
-    void send_piece(Piece piece) override {
+    void send_piece(Piece&& piece) override {
         started_connections.push_back(piece.request.connection);
         if (piece.id.is_mutation && piece.id.shard == stalled_shard) return;
         transfer_end_time =
@@ -52,7 +52,7 @@ protected:
     void submit_request(IoRequest request, Callback<IoResult> on_complete) {
         request.shard = request.volume % routers.size();
         if (request.operation == IoOperation::kWrite) request.data = data.get_slice(0, request.length);
-        routers.at(request.shard).submit(request, std::move(on_complete));
+        routers.at(request.shard).submit(IoRequest(request), std::move(on_complete));
     }
     void submit_request(IoRequest request) {
         submit_request(std::move(request), [this](IoResult result) { statuses.push_back(result.status); });

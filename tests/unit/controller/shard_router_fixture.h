@@ -31,7 +31,7 @@ struct SilentConnection final : Connection {
 
 class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
 protected:
-    void send_piece(Piece piece) override {
+    void send_piece(Piece&& piece) override {
         cancellation_count += piece.is_cancellation;
         confirmation_count += piece.is_confirmation;
         if (!piece.is_cancellation && !piece.is_confirmation) pieces.push_back(std::move(piece));

@@ -26,9 +26,8 @@ protected:
     }
     IoResult decide_piece(const Piece& piece) {
         const bool has_missed_refusal = refusals.has_missed_refusal(piece);
-        const uint64_t token = has_missed_refusal ? 0
-                                                  : writers->admit_write(1, piece.request.writer,
-                                                                         simulation.get_runtime().executor.get_time());
+        const uint64_t token =
+            has_missed_refusal ? 0 : writers->admit_write(1, piece.request.writer, simulation.get_runtime().executor);
         if (has_missed_refusal || token != 0)
             return {
                 .status = IoStatus::kNeedsProof, .proof_id = token, .refusal_number = refusals.record_refusal(piece)};

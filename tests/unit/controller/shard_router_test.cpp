@@ -288,14 +288,14 @@ TEST(CloseDetectorTest, NeverReportsOpenForARangeThatAnotherConnectionAccessedAf
             return range.first < offset + length && offset < range.second;
         });
         conflict_count += has_conflict;
-        if (detector.get_connection_state(RoutedRequest(write, {}, {}), {}) != CloseMonitor::State::kOpen) {
+        if (detector.get_connection_state(RoutedRequest(IoRequest(write), {}, {}), {}) != CloseMonitor::State::kOpen) {
             client.monitor.reset();
             client.connection.has_peer_closed = false;
             client.ranges_accessed_after_close.clear();
             continue;
         }
         ASSERT_FALSE(has_conflict) << "step=" << step;
-        detector.record_access(write);
+        detector.record_access(write, client.monitor.get());
         for (Client& other : clients) {
             if (&other != &client && other.connection.has_peer_closed)
                 other.ranges_accessed_after_close.emplace_back(offset, offset + length);

@@ -27,10 +27,11 @@ TEST(AppliedPieceTableTest, DropsAnsweredPieces) {
     EXPECT_TRUE(table.contains({.session = 1, .number = 99899}));
 }
 
-class WriterTableTest : public testing::Test {
+class WriterTableTest : public testing::Test, public Clock {
 protected:
+    Instant get_time() const override { return now; }
     uint64_t admit_write(uint64_t association, uint64_t token = 0) {
-        return table.admit_write(1, {1, association, token}, now);
+        return table.admit_write(1, {1, association, token}, *this);
     }
 
     SeededRandom random{1};
@@ -40,16 +41,16 @@ protected:
 
 TEST_F(WriterTableTest, NewWriterInvalidatesOnlyTheProofsOfItsExclusiveHost) {
     const auto request_token = [&](WriterIdentity writer) {
-        writer.proof_id = table.admit_write(1, writer, now);
+        writer.proof_id = table.admit_write(1, writer, *this);
         return writer;
     };
     const WriterIdentity old_writer = request_token({.host = 1, .association = 10, .exclusive_host = 7});
     const WriterIdentity new_writer = request_token({.host = 2, .association = 11, .exclusive_host = 7});
     const WriterIdentity other_host_writer = request_token({.host = 3, .association = 12, .exclusive_host = 8});
-    EXPECT_EQ(table.admit_write(1, new_writer, now), 0);
-    EXPECT_NE(table.admit_write(1, old_writer, now), 0);
-    EXPECT_EQ(table.admit_write(1, other_host_writer, now), 0);
-    EXPECT_EQ(table.admit_write(1, new_writer, now), 0);
+    EXPECT_EQ(table.admit_write(1, new_writer, *this), 0);
+    EXPECT_NE(table.admit_write(1, old_writer, *this), 0);
+    EXPECT_EQ(table.admit_write(1, other_host_writer, *this), 0);
+    EXPECT_EQ(table.admit_write(1, new_writer, *this), 0);
 }
 
 TEST_F(WriterTableTest, RefusesAProofThatAnotherAssociationOvertook) {
@@ -59,7 +60,7 @@ TEST_F(WriterTableTest, RefusesAProofThatAnotherAssociationOvertook) {
     EXPECT_EQ(admit_write(11, new_token), 0);
     EXPECT_NE(admit_write(10, old_beacon), 0);
     EXPECT_EQ(admit_write(11), 0);
-    EXPECT_EQ(table.admit_write(1, {}, now), 0);
+    EXPECT_EQ(table.admit_write(1, {}, *this), 0);
 }
 
 TEST_F(WriterTableTest, RefusesAProofThatTheRecordedAssociationOvertook) {
