@@ -1,5 +1,6 @@
 #include "controller/data_path/scheduler/request_scheduler.h"
 
+#include "common/bytes.h"
 #include "controller/data_path/shard_router.h"
 
 namespace vdarray {
@@ -28,6 +29,7 @@ constexpr size_t kMaxReadsPerStep = 16;
 // Likewise, and less than AppendBatcher sends per step. A queue there would outlast the time for which pieces count in
 // the congestion window, which would then admit more. See journal/survivor-fell-behind.md.
 constexpr size_t kMaxBackloggedMutationsPerStep = 16;
+constexpr size_t kPrefetchedPayloadSize = 1 * kKiB;  // The hardware prefetcher continues within the page.
 constexpr Duration kDeadlineCheckInterval = 250ms;
 constexpr Duration kCloseCheckInterval = 5ms;
 // Commits wait for the end of each step, so a step starts this many reads, and one more for each kWaitingTimePerRead
@@ -47,6 +49,17 @@ size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
 // Other backlogged flows are usually busy volumes that have fallen behind.
 bool is_bulk_transfer(const Flow* flow) {
     return flow->key.is_mutation ? flow->get_next_cost() > kBlockSize : flow->key.stream != 0;
+}
+
+// A backlog has left the CPU's cache. Each call loads what the next one dereferences.
+void prefetch_successors(const Flow& flow) {
+    auto entry = std::next(flow.entries.begin());
+    if (entry == flow.entries.end()) return;
+    const ByteSpan data = entry->request->io.data;
+    prefetch_bytes(data.first(std::min(data.size(), kPrefetchedPayloadSize)));
+    if (++entry == flow.entries.end()) return;
+    prefetch_bytes({reinterpret_cast<const uint8_t*>(entry->request.get()), sizeof(RoutedRequest)});
+    if (++entry != flow.entries.end()) __builtin_prefetch(&*entry);
 }
 
 bool is_step_full(const Flow& next_flow, size_t step_piece_count, size_t max_step_piece_count, Instant now) {
@@ -377,6 +390,7 @@ bool RequestScheduler::try_to_start_piece(Flow& flow, Instant now) {
     }
     if (!limits_.try_to_admit(flow)) return false;
 
+    prefetch_successors(flow);
     flow.router->start_piece(entry.request, charge_piece(flow, flow.get_next_cost()));
     if (entry.request->has_waiting_pieces()) return true;
     if (is_mutation) {
