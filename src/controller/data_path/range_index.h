@@ -22,9 +22,22 @@ private:
     // kSectorSize << N long.
     using Key = std::tuple<unsigned, uint64_t, uint64_t, uint64_t>;
 
+    struct SmallRange {
+        uint64_t offset = 0;
+        uint64_t end_offset = 0;
+        uint64_t arrival_number = 0;
+    };
+    // A backlog of random page writes costs one cache miss per operation in the table, and several in the tree.
+    struct VolumeRanges {
+        absl::flat_hash_map<uint64_t, SmallRange> small_ranges;  // At most one per region, by that of its offset.
+        absl::btree_set<Key> other_ranges;
+    };
+
+    static std::optional<uint64_t> find_small_overlap(const VolumeRanges& volume, const IoRequest& request,
+                                                      uint64_t request_number);
     static Key make_key(const IoRequest& request, uint64_t arrival_number);
 
-    absl::flat_hash_map<VolumeId, absl::btree_set<Key>> ranges_;
+    absl::flat_hash_map<VolumeId, VolumeRanges> ranges_;
 };
 
 }  // namespace vdarray

@@ -27,7 +27,10 @@ TEST(RangeIndexTest, AgreesWithALinearSearch) {
             };
             ASSERT_EQ(mutations.find_earlier_overlap(requests[index], index).has_value(),
                       std::ranges::any_of(std::span(requests).first(index), is_overlapping));
+            if (random() % 2 == 0) mutations.remove_mutation(std::exchange(requests[index], make_request(0, 0)), index);
         }
+        for (size_t index = 0; index < requests.size(); ++index) mutations.remove_mutation(requests[index], index);
+        ASSERT_FALSE(mutations.has_mutations(1));
     }
 }
 
