@@ -1,0 +1,125 @@
+#include "restore/catalog_reconciliation.h"
+
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
+#include "common/names.h"
+#include "encryption/data_keys.h"
+#include "store/manifest.h"
+
+namespace vdarray {
+
+void revive_kept_volumes(Catalog& catalog, HoldId id) {
+    for (RecoverableVolume& deleted : std::exchange(catalog.recoverable_volumes, {})) {
+        if (std::ranges::count(deleted.volume.pending_hold_ids, id) > 0) {
+            catalog.volumes[deleted.volume.id] = deleted.volume;
+        } else {
+            catalog.recoverable_volumes.push_back(std::move(deleted));
+        }
+    }
+    std::set<std::string> names;
+    std::vector<Volume*> duplicates;
+    for (const bool is_revived : {true, false}) {
+        for (auto& [volume_id, volume] : catalog.volumes) {
+            if ((std::ranges::count(volume.pending_hold_ids, id) > 0) != is_revived) continue;
+            if (is_revived) volume.is_deleting = false;
+            if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
+        }
+    }
+    for (auto& [volume_id, volume] : catalog.volumes) volume.pending_hold_ids.clear();
+    for (Volume* volume : duplicates) {
+        const std::string name = volume->name;
+        for (uint64_t number = volume->id; !names.insert(volume->name).second; ++number) {
+            const std::string suffix = "-" + std::to_string(number);
+            volume->name = name.substr(0, kMaxNameLength - suffix.size()) + suffix;
+        }
+    }
+}
+
+void reconcile_with_catalog(RestorePoint& point) {
+    std::map<VolumeId, std::vector<VolumeId>> family_volumes;
+    for (const Volume* volume : list_volume_entries(point.catalog)) {
+        if (volume->is_deleting || volume->is_snapshot()) continue;
+        family_volumes[to_number(point.catalog.version_tree->get_family(volume->get_dataset().branch))].push_back(
+            volume->id);
+    }
+    for (InspectedShard& shard : point.shards) {
+        for (const auto& [id, size_bytes] : shard.extended_sizes)
+            find_volume_entry(point.catalog, id)->size_bytes = size_bytes;
+        Checkpoint& checkpoint = shard.root.checkpoint;
+        if (checkpoint.catalog_version <= point.catalog.version) continue;
+        bool has_known_deletion = false;
+        for (const VolumeId id : checkpoint.deleted_volumes) {
+            if (family_volumes.contains(id)) {
+                for (const VolumeId volume : family_volumes.at(id)) purge_volume(point.catalog, volume);
+            } else {
+                has_known_deletion |= id < point.catalog.next_volume_id;
+            }
+        }
+        const bool has_every_deletion =
+            has_known_deletion || checkpoint.deleted_volumes.size() < Checkpoint::kMaxDeletedVolumeCount;
+        checkpoint.restore_point_ms =
+            has_every_deletion ? std::min(checkpoint.restore_point_ms, point.catalog_root.checkpoint.restore_point_ms)
+                               : 0;
+    }
+}
+
+void omit_unrestorable_datasets(RestorePoint& point) {
+    std::vector<Checkpoint> checkpoints;
+    checkpoints.reserve(point.shards.size());
+    for (const InspectedShard& shard : point.shards) {
+        checkpoints.push_back(shard.root.checkpoint);
+        // Every read of a shard without a root fails, so its snapshots are kept for their members in other shards.
+        if (shard.is_root_lost) set_checkpoint_generation(checkpoints.back(), point.catalog.branches.next_generation);
+    }
+    point.omitted_datasets = remove_unrestorable_datasets(point.catalog, checkpoints);
+    if (point.omitted_datasets.freed_volume_names.empty()) return;
+    point.omission.Update(make_error(
+        StatusCode::kDataLoss,
+        "the copy of the catalog predates the deletion or rollback of these volumes, which cannot be restored: {}",
+        fmt::join(point.omitted_datasets.freed_volume_names, ", ")));
+}
+
+void reconcile_encryption(RestorePoint& point) {
+    EncryptionState& state = point.catalog.encryption;
+    for (const InspectedShard& shard : point.shards) {
+        if (shard.has_plaintext) state.plaintext_stage = PlaintextStage::kInSegments;
+        const DataKeyNumber number = shard.root.checkpoint.highest_data_key;
+        if (number <= state.data_key_count) continue;
+        state.last_skipped_data_key = std::max(state.last_skipped_data_key, number);
+        point.omission.Update(make_error(StatusCode::kDataLoss,
+                                         "shard {} uses data key {}, and the copy of the catalog predates that key, so "
+                                         "blocks written since then are unreadable",
+                                         shard.root.shard, number));
+    }
+}
+
+void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog) {
+    if (newest_catalog.version <= catalog.version) return;
+    std::erase_if(catalog.tokens, [&](const auto& entry) {
+        const auto newest = newest_catalog.tokens.find(entry.first);
+        return newest == newest_catalog.tokens.end() || newest->second.digest != entry.second.digest;
+    });
+}
+
+Status load_data_keys(RestorePoint& point, const ArraySummary& array, const KeyList& keys) {
+    EncryptionState& state = point.catalog.encryption;
+    PlaintextStage stage = state.plaintext_stage;
+    if (point.hold) {
+        stage = state.can_hold_have_plaintext(point.hold->catalog_version) ? PlaintextStage::kInSegments
+                                                                           : PlaintextStage::kNone;
+    }
+    for (const Catalog& later : array.selected.later_catalogs) {
+        if (!unwrap_data_keys(state, keys).ok() && later.encryption.data_key_count > state.data_key_count)
+            state = later.encryption;
+    }
+    state.plaintext_stage = stage;
+    Result<KeyList> data_keys = unwrap_data_keys(state, keys);
+    if (!data_keys.ok()) {
+        return make_error(data_keys.status().code(), "array {:016x} cannot be restored: {}", array.array_id,
+                          get_message(data_keys.status()));
+    }
+    point.data_keys = *std::move(data_keys);
+    return {};
+}
+
+}  // namespace vdarray
