@@ -151,8 +151,10 @@ struct Config {
         Duration log_stall_duration = 0us;
         uint32_t log_queue_depth = 0;
         uint64_t log_bandwidth = 0;  // Bytes per second.
-        std::string slow_drive;      // The name of a drive whose log writes take slow_drive_latency longer.
+        uint32_t log_iops = 0;
+        std::string slow_drive;  // The name of a drive whose log writes take slow_drive_latency longer.
         Duration slow_drive_latency = 20ms;
+        uint32_t flush_block_count = 0;  // Gives a small array the strip count of a large one.
 
         // These apply to the object store stand-in.
         Duration object_latency = 0us;

@@ -8,8 +8,12 @@
 namespace vdarray {
 namespace {
 
+constexpr size_t kMaxOperationSize = 256 * kKiB;  // As EBS counts operations on SSD volumes.
+constexpr Duration kMaxOperationBurst = 1ms;      // Unused operations of log_iops accumulate for this long.
+
 // A read or write waits for one of log_queue_depth slots. It then goes to the real disk, and completes once that has
-// finished and the later of its sampled latency and its transfer at log_bandwidth has elapsed.
+// finished and the later of its sampled latency and its transfer at log_bandwidth has elapsed. The latency starts
+// when log_iops admits the request.
 class LatencyDisk final : public Disk {
 public:
     LatencyDisk(std::unique_ptr<Disk> disk, Executor& executor, uint64_t seed, Config::Injection model)
@@ -63,7 +67,10 @@ private:
         Duration latency = model_.log_latency + sample_jitter(random_, model_.log_jitter);
         if (random_.generate_fraction() < model_.log_stall_probability) latency += model_.log_stall_duration;
         transfer_end_time_ = std::max(transfer_end_time_, now) + get_transfer_duration(size, model_.log_bandwidth);
-        return std::max(now + latency, transfer_end_time_);
+        const Instant start_time = std::max(now, next_operation_time_);
+        next_operation_time_ = std::max(next_operation_time_, now - kMaxOperationBurst) +
+                               get_transfer_duration(divide_rounding_up(size, kMaxOperationSize), model_.log_iops);
+        return std::max(start_time + latency, transfer_end_time_);
     }
 
     const std::unique_ptr<Disk> disk_;
@@ -73,6 +80,7 @@ private:
     std::deque<Task<>> waiting_;
     uint32_t in_flight_count_ = 0;
     Instant transfer_end_time_;
+    Instant next_operation_time_;
     TaskScope requests_;
 };
 
@@ -83,7 +91,7 @@ std::unique_ptr<Disk> inject_disk_latency(std::unique_ptr<Disk> disk, Executor& 
     Config::Injection model = injection;
     if (model.slow_drive == drive_name) model.log_latency += model.slow_drive_latency;
     const bool has_effect = model.log_latency > 0ns || model.log_jitter > 0ns || model.log_stall_probability > 0 ||
-                            model.log_queue_depth > 0 || model.log_bandwidth > 0;
+                            model.log_queue_depth > 0 || model.log_bandwidth > 0 || model.log_iops > 0;
     if (!has_effect) return disk;
     return std::make_unique<LatencyDisk>(std::move(disk), executor, random.generate_uint64(), std::move(model));
 }

@@ -61,6 +61,11 @@ TEST_F(LatencyDiskTest, ConcurrentWritesShareTheBandwidth) {
                 testing::ElementsAre(match_duration(1s), match_duration(2s)));
 }
 
+TEST_F(LatencyDiskTest, WritesBeyondTheIopsLimitWaitAndLargeOnesCountSeveralTimes) {
+    EXPECT_THAT(measure_writes({.log_latency = 1s, .log_iops = 1000}, 1002).back(), match_duration(2s));
+    EXPECT_THAT(measure_writes({.log_latency = 1s, .log_iops = 100}, 27, kMiB).back(), match_duration(2s));
+}
+
 TEST_F(LatencyDiskTest, ReadsPayTheLatencyAndShareBothLimitsWithWrites) {
     for (const Config::Injection& injection :
          {Config::Injection{.log_latency = 2s}, Config::Injection{.log_latency = 1s, .log_queue_depth = 1},
