@@ -66,7 +66,10 @@ struct Config {
 
     struct Encryption {
         std::string key_file;
-        KeyList keys;  // Loaded from encryption.key_file, except by drives.
+        std::string key_command;  // Prints what key_file would contain.
+        KeyList keys;             // Loaded from one of them, except by drives.
+
+        bool is_enabled() const { return !key_file.empty() || !key_command.empty(); }
     } encryption;
 
     struct Controller {
@@ -119,6 +122,12 @@ struct Config {
         std::string server_side_encryption;  // Empty, "AES256" or "aws:kms".
         std::string kms_key_id;              // Empty: the bucket's default key.
         Duration request_timeout = 15s;
+        // Alternatives to credentials_file. The endpoints have no default, so only a configured service is contacted.
+        std::string credential_process;
+        std::string instance_metadata_endpoint;
+        std::string web_identity_token_file;
+        std::string role_arn;
+        std::string sts_endpoint;
     } object_store;
 
     // Where a restore reads its source. An empty member has the value that it has in `object_store`.
@@ -193,6 +202,10 @@ struct Config {
         apply_value(&ObjectStore::region, restore_source.region);
         apply_value(&ObjectStore::credentials_file, restore_source.credentials_file);
         apply_value(&ObjectStore::ca_file, restore_source.ca_file);
+        if (!restore_source.credentials_file.empty()) {
+            source->credential_process = source->instance_metadata_endpoint = "";
+            source->web_identity_token_file = source->role_arn = source->sts_endpoint = "";
+        }
         return source;
     }
 
