@@ -96,7 +96,7 @@ struct Config {
 
     struct Drive {
         uint64_t data_capacity = 7'000'000'000'000;  // Fits an 8 TB disk with its file system's overhead.
-        uint64_t refill_min_rate = 550 * kMiB;       // Bytes per second.
+        uint64_t refill_min_rate = 750 * kMiB;       // Bytes per second.
         uint64_t refill_max_rate = 1500 * kMiB;
         Duration append_latency_target = 600us;
         Duration scrub_interval = 168h;
