@@ -64,6 +64,13 @@ struct Config {
         std::string tls_key_file;
     } admin;
 
+    struct Nbd {
+        std::string tls_certificate_file;
+        std::string tls_key_file;
+        std::string tls_client_ca_file;
+        bool require_tls = false;
+    } nbd;
+
     struct Encryption {
         std::string key_file;
         std::string key_command;  // Prints what key_file would contain.
