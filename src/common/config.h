@@ -184,6 +184,7 @@ struct Config {
         double object_truncation_probability = 0;     // A response body ends halfway.
         double object_listing_error_probability = 0;  // A listing is answered with 500.
         uint32_t object_page_size = 1000;             // The most keys in a page of a listing.
+        uint32_t upload_wait_controller_mask = 0;     // Bit N: controller N commits no local checkpoints.
     } injection;
 
     std::vector<ControllerNodeConfig> controllers;

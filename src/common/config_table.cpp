@@ -197,6 +197,9 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                          "Probability that a listing is answered with 500."),
         bind_number("injection.object_page_size", config.injection.object_page_size, 1, 1000,
                     "Most keys in a page of the stand-in's listings."),
+        bind_number("injection.upload_wait_controller_mask", config.injection.upload_wait_controller_mask, 0, 3,
+                    "Bit N makes the flush of controller N wait for the bucket, so that an outage keeps its writes "
+                    "only in the log."),
     };
 }
 

@@ -104,6 +104,11 @@ enum class Rule {
     kPublishOnlyCommittedFloor,
     kWaitForSilentDrives,
     kRelocationBelowNewerWrites,
+    // Local checkpoints.
+    kReturnToDurableCheckpoint,
+    kTrimOnlyToDurableCheckpoint,
+    kUploadBeforeDurableCheckpoint,
+    kKeepStripsUntilUploaded,
     // Snapshots.
     kPauseWritesAtBarrier,
     kAbandonExpiredBarrier,

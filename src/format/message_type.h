@@ -37,6 +37,9 @@ enum class MessageType : uint16_t {
     kDeleteStrips = 51,
     kVerifyObject = 52,
     kConfirmReplies = 53,
+    kStoreStrip = 54,
+    kUploadStrip = 55,
+    kQueryStrips = 56,
 
     // format/live_set_messages.h
     kUpdateLiveSet = 64,

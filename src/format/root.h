@@ -135,7 +135,7 @@ struct Root {
     std::vector<EpochRange> ranges;  // Ascending. The last range has no end.
     Sequence commit_sequence = 0;
     std::array<AppliedPieces, kControllerCount> applied_pieces;
-    Checkpoint checkpoint;
+    Checkpoint checkpoint;  // The durable one: the bucket has its segments.
     Lineage lineage;
     // Unix time of the oldest acknowledged change that the last restore point lacks. 0: none. Only for reports.
     uint64_t oldest_uncopied_change_ms = 0;
@@ -147,6 +147,9 @@ struct Root {
     // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
     uint64_t accepted_loss_time_ms = 0;
     TimelineHistory history;  // Only of the catalog. The `view` of a data shard names its timelines.
+    // Follows `checkpoint`, and has segments that only local disks hold. It spares a takeover the replay of its
+    // records, but frees none, so any root may omit it.
+    std::optional<Checkpoint> local_checkpoint;
 
     // Format version 3 stored a data shard's `accepted_loss_time_ms` in `catalog_change_time_ms`.
     void move_legacy_loss_time() {
@@ -156,6 +159,7 @@ struct Root {
     void record_accepted_loss(uint64_t unix_time_ms) {
         accepted_loss_time_ms = std::max(unix_time_ms, accepted_loss_time_ms + 1);
     }
+    const Checkpoint& get_latest_checkpoint() const { return local_checkpoint ? *local_checkpoint : checkpoint; }
     auto get_version() const { return std::tuple(epoch, revision); }
     // The members that still count toward the failure budget.
     uint8_t get_lagging_slots() const {
@@ -173,7 +177,7 @@ struct Root {
     VDARRAY_TAGGED_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces,
                           checkpoint, kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots,
                           unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms, kSinceVersion4,
-                          history, accepted_loss_time_ms, reported_checkpoint)
+                          history, accepted_loss_time_ms, reported_checkpoint, local_checkpoint)
 };
 
 }  // namespace vdarray
