@@ -146,6 +146,15 @@ struct Config {
         std::string ca_file;
     } restore_source;
 
+    // The second bucket. It inherits nothing from `object_store`. See docs/disaster-recovery.md.
+    struct Replica : ObjectStore {
+        Duration interval = 10s;
+        Duration retention = 24h;
+        uint64_t pin_limit = 1024 * kGiB;
+
+        bool is_enabled() const { return !endpoint.empty(); }
+    } replica;
+
     struct Io {
         std::optional<Duration> poll_duration;  // A foreground thread polls for this long after its last event.
         bool yield_when_idle = false;           // For polling threads that share a CPU.

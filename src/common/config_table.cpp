@@ -13,6 +13,55 @@ ConfigKey bind_probability(std::string name, double& probability, std::string de
     return bind_number(std::move(name), probability, 0, 1, std::move(description));
 }
 
+void append_keys(std::vector<ConfigKey>& keys, const std::vector<ConfigKey>& added_keys) {
+    keys.insert(keys.end(), added_keys.begin(), added_keys.end());
+}
+
+std::vector<ConfigKey> bind_object_store_keys(const std::string& table, Config::ObjectStore& settings) {
+    return {
+        bind_text(table + ".endpoint", settings.endpoint, "URL of the S3 service. Required."),
+        bind_text(table + ".bucket", settings.bucket, "Name of an existing bucket. Required."),
+        bind_text(table + ".region", settings.region, "Region for request signatures."),
+        bind_text(table + ".credentials_file", settings.credentials_file,
+                  "File in the format of ~/.aws/credentials. Empty: the AWS_* environment variables."),
+        bind_text(table + ".credential_process", settings.credential_process,
+                  "Shell command that prints credentials as JSON, as for the AWS CLI's credential_process."),
+        bind_text(table + ".instance_metadata_endpoint", settings.instance_metadata_endpoint,
+                  "URL of the EC2 instance metadata service. Setting it selects the instance role's credentials."),
+        bind_text(table + ".web_identity_token_file", settings.web_identity_token_file,
+                  "File with an OpenID Connect token that is exchanged for credentials."),
+        bind_text(table + ".role_arn", settings.role_arn, "Role that the web identity assumes."),
+        bind_text(table + ".sts_endpoint", settings.sts_endpoint,
+                  "URL of the Security Token Service that accepts the web identity token."),
+        bind_text(table + ".ca_file", settings.ca_file, "Certificate authority of the endpoint. Empty: the system's."),
+        bind_text(table + ".server_side_encryption", settings.server_side_encryption, "Empty, AES256 or aws:kms."),
+        bind_text(table + ".kms_key_id", settings.kms_key_id, "Empty: the bucket's default key."),
+        bind_duration(table + ".request_timeout", settings.request_timeout, 10ms, 1h,
+                      "Time without a transferred byte after which a request is abandoned and retried."),
+    };
+}
+
+std::vector<ConfigKey> bind_replica_keys(Config::Replica& replica) {
+    std::vector<ConfigKey> keys = bind_object_store_keys("replica", replica);
+    for (ConfigKey& key : keys) key.description = "As in [object_store], whose value it does not inherit.";
+    keys[0].description = "URL of the S3 service of the second bucket. Empty: no replica.";
+    keys[1].description = "Name of an existing bucket other than that of [object_store].";
+    append_keys(
+        keys,
+        {
+            bind_duration("replica.interval", replica.interval, 10ms, 24h,
+                          "Minimum time between the starts of two copies of a restore point."),
+            bind_duration(
+                "replica.retention", replica.retention, 1s, 87600h,
+                "Time for which the replica keeps a restore point after a later one. It always keeps the newest."),
+            bind_size(
+                "replica.pin_limit", replica.pin_limit, 0, 1024 * kTiB,
+                "Garbage that the first bucket keeps for the restore point that is being copied. Above it, the copy "
+                "continues with the newest one."),
+        });
+    return keys;
+}
+
 std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<ConfigKey>& role_keys) {
     std::vector<ConfigKey> keys = {
         bind_text("name", node.name, "Unique name of the node."),
@@ -23,7 +72,7 @@ std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<Config
                       "shorter list repeats. For a drive, the CPU of its log thread. Empty: automatic."),
         bind_cpu_list("background_cpus", node.background_cpus, "CPUs shared by all other threads. Empty: automatic."),
     };
-    keys.insert(keys.end(), role_keys.begin(), role_keys.end());
+    append_keys(keys, role_keys);
     return keys;
 }
 
@@ -33,7 +82,7 @@ const uint64_t Config::Store::kDefaultStripSize = 8 * kMiB;
 const uint32_t Config::Store::kDefaultSegmentWidth = kNarrowSegmentWidth;
 
 std::vector<ConfigKey> bind_keys(Config& config) {
-    return {
+    std::vector<ConfigKey> keys = {
         bind_text("array.name", config.array.name, "Name of the array, and part of its NVMe subsystem NQN."),
         bind_number("array.shard_count", config.array.shard_count, 1, kMaxShardCount,
                     "Number of data shards. Read by `array create` only."),
@@ -107,27 +156,10 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_duration("store.flush_age", config.store.flush_age, 10ms, 24h,
                       "Age by which a write is flushed, although its segment is not full, and gets a restore point."),
 
-        bind_text("object_store.endpoint", config.object_store.endpoint, "URL of the S3 service. Required."),
-        bind_text("object_store.bucket", config.object_store.bucket, "Name of an existing bucket. Required."),
-        bind_text("object_store.region", config.object_store.region, "Region for request signatures."),
-        bind_text("object_store.credentials_file", config.object_store.credentials_file,
-                  "File in the format of ~/.aws/credentials. Empty: the AWS_* environment variables."),
-        bind_text("object_store.credential_process", config.object_store.credential_process,
-                  "Shell command that prints credentials as JSON, as for the AWS CLI's credential_process."),
-        bind_text("object_store.instance_metadata_endpoint", config.object_store.instance_metadata_endpoint,
-                  "URL of the EC2 instance metadata service. Setting it selects the instance role's credentials."),
-        bind_text("object_store.web_identity_token_file", config.object_store.web_identity_token_file,
-                  "File with an OpenID Connect token that is exchanged for credentials."),
-        bind_text("object_store.role_arn", config.object_store.role_arn, "Role that the web identity assumes."),
-        bind_text("object_store.sts_endpoint", config.object_store.sts_endpoint,
-                  "URL of the Security Token Service that accepts the web identity token."),
-        bind_text("object_store.ca_file", config.object_store.ca_file,
-                  "Certificate authority of the endpoint. Empty: the system's."),
-        bind_text("object_store.server_side_encryption", config.object_store.server_side_encryption,
-                  "Empty, AES256 or aws:kms."),
-        bind_text("object_store.kms_key_id", config.object_store.kms_key_id, "Empty: the bucket's default key."),
-        bind_duration("object_store.request_timeout", config.object_store.request_timeout, 10ms, 1h,
-                      "Time without a transferred byte after which a request is abandoned and retried."),
+    };
+    append_keys(keys, bind_object_store_keys("object_store", config.object_store));
+    append_keys(keys, bind_replica_keys(config.replica));
+    const std::vector<ConfigKey> later_keys = {
         bind_text("restore_source.endpoint", config.restore_source.endpoint,
                   "S3 service from which a restore reads. Empty: object_store.endpoint."),
         bind_text("restore_source.bucket", config.restore_source.bucket,
@@ -201,6 +233,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                     "Bit N makes the flush of controller N wait for the bucket, so that an outage keeps its writes "
                     "only in the log."),
     };
+    append_keys(keys, later_keys);
+    return keys;
 }
 
 std::vector<ConfigKey> bind_keys(ControllerNodeConfig& node) {

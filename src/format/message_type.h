@@ -48,6 +48,9 @@ enum class MessageType : uint16_t {
     kVerifyStrips = 67,
     kSetExpectedBeacon = 68,
 
+    // format/replica_messages.h
+    kReplicateStrip = 76,
+
     // controller/peer_messages.h
     kPeerHeartbeat = 80,
     kPeerState = 81,

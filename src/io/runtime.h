@@ -29,12 +29,22 @@ struct Runtime {
     const std::atomic<uint64_t>* bucket_generation = nullptr;  // See BucketGuard. Null without one.
     const std::atomic<bool>* fork_flag = nullptr;              // Likewise.
     const Release* release = &get_program_release();
+    ObjectStore* replica_object_store = nullptr;  // The bucket of [replica]. Null if the configuration has none.
 
     bool is_fork_running() const { return fork_flag != nullptr && fork_flag->load(); }
     uint64_t get_bucket_generation() const { return bucket_generation == nullptr ? 0 : bucket_generation->load(); }
     Runtime replace_object_store(ObjectStore& store) const {
-        return {executor,  network,           store,     random, metrics, source_object_store,
-                directory, bucket_generation, fork_flag, release};
+        return {executor,
+                network,
+                store,
+                random,
+                metrics,
+                source_object_store,
+                directory,
+                bucket_generation,
+                fork_flag,
+                release,
+                replica_object_store};
     }
 };
 

@@ -1,4 +1,4 @@
-#include "restore/bucket_segments.h"
+#include "segment/bucket_segments.h"
 
 #include "io/object_listing.h"
 #include "segment/parity_decoder.h"
