@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "admin/http_transport.h"
+#include "common/error_code.h"
 
 namespace vdarray {
 namespace {
@@ -66,7 +67,9 @@ public:
                                                             : StatusCode::kFailedPrecondition;
         const Json error = Json::parse(response_, nullptr, false);
         if (error.contains("error") && error["error"].is_string()) {
-            return make_error(status_code, "{}", error["error"].get<std::string>());
+            // Callers fail over on kUnavailable, whatever the cause.
+            const bool has_code = http_status != 503 && error.contains("code") && error["code"].is_string();
+            return make_error_from_code(has_code ? error["code"].get<std::string>() : "", status_code, error["error"]);
         }
         return make_error(status_code, "{}: HTTP status {}", url_, http_status);
     }
@@ -83,7 +86,9 @@ private:
     curl_slist* headers_ = curl_slist_append(nullptr, "Content-Type: application/json");
 };
 
-std::string format_body(const Json& body) { return body.is_null() ? "{}" : format_json(body); }
+std::string format_body(const Json& body) {
+    return body.is_null() ? "{}" : body.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
 
 Result<Json> parse_response(const Result<std::string>& response, const std::string& url) {
     RETURN_IF_ERROR(response.status());

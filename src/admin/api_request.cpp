@@ -85,6 +85,14 @@ Result<Json> make_empty_reply(const Status& status) {
     return Json::object();
 }
 
+Result<Json> select_named_item(const Result<Json>& list, const std::string& name, std::string_view kind) {
+    RETURN_IF_ERROR(list.status());
+    const auto item =
+        std::find_if(list->rbegin(), list->rend(), [&](const Json& other) { return other.at("name") == name; });
+    if (item != list->rend()) return *item;
+    return make_error(StatusCode::kNotFound, "{} {:?} does not exist", kind, name);
+}
+
 std::string describe_arguments(const ApiRequest& request) {
     std::string text;
     for (const auto& [parameter, value] : request.parameters) {

@@ -33,6 +33,8 @@ Status read_unsigned_field(const Json& body, const char* field, std::optional<ui
 Result<uint64_t> read_seconds_field(const Json& body, const char* field, uint64_t max_seconds);
 Status check_field_names(const Json& body, std::initializer_list<std::string_view> names);
 Result<Json> make_empty_reply(const Status& status);
+// Returns the last item of `list` that has `name`. `kind` is for the error.
+Result<Json> select_named_item(const Result<Json>& list, const std::string& name, std::string_view kind);
 
 // Returns the query and the body for the audit log, without the values of fields whose names suggest a secret.
 std::string describe_arguments(const ApiRequest& request);

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/apply_api.h"
 #include "admin/assets.h"
 #include "admin/catalog_change.h"
 #include "admin/drive_list.h"
@@ -14,6 +15,7 @@
 #include "admin/forced_takeover.h"
 #include "admin/health.h"
 #include "admin/holds.h"
+#include "admin/label_api.h"
 #include "admin/maintenance_api.h"
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
@@ -28,7 +30,10 @@
 #include "admin/traffic_api.h"
 #include "admin/upgrade.h"
 #include "admin/volume_api.h"
+#include "catalog/catalog_size.h"
+#include "catalog/repetition.h"
 #include "common/config_file.h"
+#include "common/error_code.h"
 #include "io/system_random.h"
 
 namespace vdarray {
@@ -48,12 +53,16 @@ public:
 
     Result<Json> get_config(const ApiRequest& /*request*/) { return Json{{"toml", format_config(config_)}}; }
 
-    Result<Json> list_hosts(const ApiRequest& /*request*/) {
+    Result<Json> list_hosts(const ApiRequest& request) {
+        const Result<LabelChanges> selector = read_label_selector(request);
+        RETURN_IF_ERROR(selector.status());
         const Result<CatalogSnapshot> catalog = controller_.read_catalog();
         RETURN_IF_ERROR(catalog.status());
         const std::shared_ptr<const Config> config = controller_.get_view().status.config;
         Json hosts = Json::array();
-        for (const auto& [name, host] : (*catalog)->hosts) hosts.push_back(describe_host(*config, **catalog, name));
+        for (const auto& [name, host] : (*catalog)->hosts) {
+            if (has_labels(host.labels, *selector)) hosts.push_back(describe_host(*config, **catalog, name));
+        }
         return hosts;
     }
 
@@ -62,13 +71,18 @@ public:
     }
 
     Result<Json> add_host(const ApiRequest& request) {
-        RETURN_IF_ERROR(check_field_names(request.body, {"name", "nqn", "addresses", "multi_conn"}));
+        RETURN_IF_ERROR(check_field_names(request.body, {"name", "nqn", "addresses", "labels", "multi_conn"}));
         const std::string name = request.body.at("name");
         const std::string nqn = request.body.value("nqn", "");
         const auto addresses = request.body.value("addresses", std::vector<std::string>());
         const bool allows_multi_conn = request.body.value("multi_conn", false);
+        const Result<LabelChanges> labels = read_labels(request.body);
+        RETURN_IF_ERROR(labels.status());
         const auto update = [=](Catalog& catalog) {
+            RETURN_IF_ERROR(check_host_is_new(catalog, name, nqn, addresses, allows_multi_conn, *labels));
             RETURN_IF_ERROR(vdarray::add_host(catalog, name, nqn, addresses));
+            RETURN_IF_ERROR(change_labels(catalog.hosts.at(name).labels, *labels));
+            if (!labels->empty()) RETURN_IF_ERROR(check_provisioned_size(catalog));
             return set_multi_conn(catalog, name, allows_multi_conn);
         };
         return describe_one_host(change_catalog(controller_, request, update, make_resource_scope({name})), name);
@@ -104,7 +118,9 @@ public:
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
-        const auto start = [name = request.name](Catalog& catalog) { return start_host_removal(catalog, name); };
+        const auto start = [name = request.name](Catalog& catalog) {
+            return mark_absence_as_applied(start_host_removal(catalog, name));
+        };
         const Result<CatalogSnapshot> catalog = change_catalog(controller_, request, start);
         RETURN_IF_ERROR(catalog.status());
         const Result<const Host*> host = vdarray::get_host(**catalog, request.name);
@@ -147,7 +163,9 @@ public:
     }
 
     Result<Json> release_hold(const ApiRequest& request) {
-        const auto update = [name = request.name](Catalog& catalog) { return vdarray::release_hold(catalog, name); };
+        const auto update = [name = request.name](Catalog& catalog) {
+            return mark_absence_as_applied(vdarray::release_hold(catalog, name));
+        };
         return make_empty_reply(change_catalog(controller_, request, update).status());
     }
 
@@ -195,9 +213,11 @@ public:
 
     Result<Json> adopt_bucket(const ApiRequest& request) {
         const ArrayStatus status = controller_.get_view().status;
-        if (summarize_redundancy(*status.config, status).has_verified_drive) {
-            return make_error(StatusCode::kFailedPrecondition,
-                              "some drives reach the array's bucket, so no other bucket can be adopted");
+        if (const RedundancySummary summary = summarize_redundancy(*status.config, status);
+            summary.has_verified_drive) {
+            const Status error = make_error(StatusCode::kFailedPrecondition,
+                                            "some drives reach the array's bucket, so no other bucket can be adopted");
+            return summary.wrong_bucket_nodes.empty() ? mark_already_applied(error) : error;
         }
         // The former bucket will never answer the restarted drive groups, and the catalog waits for it.
         const auto awaits_bucket = [](const ShardStatus& shard) {
@@ -351,7 +371,6 @@ constexpr Route kRoutes[] = {
     {HttpMethod::kGet, "/v1/hosts/{name}", Precondition::kNone, &ControllerApi::get_host},
     {HttpMethod::kGet, "/v1/verifications/{name}", Precondition::kNone, &ControllerApi::get_verification},
     {HttpMethod::kGet, "/v1/nbd-sessions", Precondition::kNone, &ControllerApi::list_sessions},
-    {HttpMethod::kGet, "/v1/holds", Precondition::kNone, &ControllerApi::list_holds},
     {HttpMethod::kPost, "/v1/holds", Precondition::kNone, &ControllerApi::add_hold},
     {HttpMethod::kDelete, "/v1/holds/{name}", Precondition::kBaseVersion, &ControllerApi::release_hold},
     {HttpMethod::kPost, "/v1/array/expand", Precondition::kBaseVersion, &ControllerApi::expand_array},
@@ -387,6 +406,9 @@ void add_controller_routes(HttpServer& server, const Config& config, ControllerI
     server.set_access_control(std::bind_front(find_token_user, std::ref(controller)), events);
     server.add_api_route(HttpMethod::kGet, "/v1/events", Precondition::kNone,
                          std::bind_front(&EventService::list_events, events));
+    server.add_collection_routes("/v1/holds", "hold", std::bind_front(&ControllerApi::list_holds, api));
+    add_label_routes(server, controller);
+    add_apply_route(server, controller);
     add_volume_routes(server, config, controller);
     add_volume_group_routes(server, controller);
     add_snapshot_routes(server, controller);

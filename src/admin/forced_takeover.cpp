@@ -1,6 +1,7 @@
 #include "admin/forced_takeover.h"
 
 #include "admin/health.h"
+#include "common/error_code.h"
 
 namespace vdarray {
 
@@ -8,8 +9,10 @@ namespace vdarray {
 Result<ForceTakeover> plan_forced_takeover(const ArrayStatus& status, bool may_drop_later_writes) {
     const HealthReport report = assess_health(*status.config, status);
     if (!report.can_force_takeover) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "a forced takeover would bring no shard back; `vdarray status` shows the next action");
+        const Status error =
+            make_error(StatusCode::kFailedPrecondition,
+                       "a forced takeover would bring no shard back; `vdarray status` shows the next action");
+        return report.health == Health::kStalled ? error : mark_already_applied(error);
     }
     if (!may_drop_later_writes && report.forceable_causes == std::set{OutageCause::kLaterWrites})
         return make_later_writes_error();

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/error_code.h"
 #include "common/names.h"
 #include "common/unix_time.h"
 
@@ -28,8 +29,10 @@ Status add_hold(Catalog& catalog, HoldId id, const std::string& name, uint64_t c
     RETURN_IF_ERROR(validate_name(name, "hold name"));
     for (const auto& [other_id, hold] : catalog.holds) {
         if (hold.name == name && is_hold_taken(hold.state)) {
-            return make_error(StatusCode::kAlreadyExists, "hold {} exists since {}; release it or use another name",
-                              name, format_unix_time(hold.creation_time_ms));
+            const Status error =
+                make_error(StatusCode::kAlreadyExists, "hold {} exists since {}; release it or use another name", name,
+                           format_unix_time(hold.creation_time_ms));
+            return hold.state == HoldState::kActive ? mark_already_applied(error) : error;
         }
     }
     start_release(catalog, name);

@@ -8,6 +8,7 @@
 
 #include <semaphore>
 
+#include "common/error_code.h"
 #include "common/files.h"
 
 namespace vdarray {
@@ -69,10 +70,12 @@ void set_json_content(httplib::Response& response, const Json& body) {
     response.set_content(format_json(body) + "\n", "application/json");
 }
 
+Json describe_error(const Status& error) { return {{"error", get_message(error)}, {"code", get_error_code(error)}}; }
+
 void set_result(httplib::Response& response, const Result<Json>& result) {
     response.status = result.ok() ? 200 : get_http_status(result.status().code());
     if (response.status == 401) response.set_header("WWW-Authenticate", "Bearer");
-    set_json_content(response, result.ok() ? *result : Json{{"error", get_message(result.status())}});
+    set_json_content(response, result.ok() ? *result : describe_error(result.status()));
 }
 
 Status read_integer_header(const httplib::Request& request, const char* name, std::string_view status_field,
@@ -108,19 +111,30 @@ Result<Json> catch_json_errors(const std::function<Result<Json>()>& function) {
     }
 }
 
-Result<Json> parse_body(const httplib::Request& request) {
-    // The library's time is quadratic in the number of fields of an object, and of objects in an array.
-    constexpr ptrdiff_t kMaxFieldCount = 8192;
-    if (std::ranges::count(request.body, ':') + std::ranges::count(request.body, '{') > kMaxFieldCount) {
-        return make_error(StatusCode::kInvalidArgument, "the request body has over {} fields and objects",
+// The library copies values recursively, and its time for a Json object is quadratic in the number of fields.
+Status check_body_structure(const nlohmann::json& value, int depth) {
+    constexpr int kMaxDepth = 4;
+    constexpr size_t kMaxFieldCount = 256;
+    if (!value.is_structured()) return {};
+    if (depth == kMaxDepth || (value.is_object() && value.size() > kMaxFieldCount)) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "the request body has over {} levels, or an object with over {} fields", kMaxDepth,
                           kMaxFieldCount);
     }
-    // The library copies values recursively, so their depth must be bounded.
-    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
-    Result<Json> body =
-        catch_json_errors([&] { return Json::parse(request.body.empty() ? "{}" : request.body, limit_depth); });
-    if (!body.ok() || body->is_object()) return body;
-    return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
+    for (const nlohmann::json& item : value) RETURN_IF_ERROR(check_body_structure(item, depth + 1));
+    return {};
+}
+
+Result<Json> parse_body(const httplib::Request& request) {
+    if (request.body.empty()) return Json::object();
+    return catch_json_errors([&]() -> Result<Json> {
+        // Unlike a Json, this has no quadratic cost, and neither its parser nor its destructor is recursive.
+        const nlohmann::json body = nlohmann::json::parse(request.body);
+        if (!body.is_object())
+            return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
+        RETURN_IF_ERROR(check_body_structure(body, 0));
+        return Json(body);
+    });
 }
 
 AuditedRequest describe_request(const httplib::Request& request, const ApiRequest& arguments) {
@@ -230,7 +244,9 @@ void HttpServer::handle_protocol_error(const httplib::Request& request, httplib:
             ? fmt::format("the request is malformed or incomplete, or exceeds {} bytes of headers or {} bytes of body",
                           kMaxAdminHeadSize, kMaxAdminBodySize)
             : fmt::format("cannot serve {} {}; see /v1/openapi.yaml", request.method, request.path);
-    set_json_content(response, {{"error", message}});
+    // "not_found" would tell a client that an object is absent.
+    const StatusCode code = response.status == 404 ? StatusCode::kUnimplemented : StatusCode::kInvalidArgument;
+    set_json_content(response, describe_error({code, message}));
     // The library sets the address once it has parsed the headers.
     if (request.method == "GET" || request.remote_addr.empty()) return;
     ApiRequest arguments = parse_target(request);
@@ -280,6 +296,13 @@ void HttpServer::add_route(HttpMethod method, const Route& route) {
 
 void HttpServer::add_api_route(HttpMethod method, const std::string& path, Precondition precondition, Handler handler) {
     add_route(method, {path, precondition, std::move(handler)});
+}
+
+void HttpServer::add_collection_routes(const std::string& path, const std::string& kind, const Handler& list_items) {
+    add_api_route(HttpMethod::kGet, path, Precondition::kNone, list_items);
+    add_api_route(HttpMethod::kGet, path + "/{name}", Precondition::kNone, [=](const ApiRequest& request) {
+        return select_named_item(list_items(request), request.name, kind);
+    });
 }
 
 void HttpServer::add_recovery_route(HttpMethod method, const std::string& path, Precondition precondition,

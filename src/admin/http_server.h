@@ -44,6 +44,8 @@ public:
     void set_access_control(UserFinder find_user, std::shared_ptr<AuditLog> audit_log);
     // A Json::exception from `handler` is reported as a malformed request.
     void add_api_route(HttpMethod method, const std::string& path, Precondition precondition, Handler handler);
+    // Adds GET `path` for a list of objects of `kind`, and GET `path`/{name} for one of them.
+    void add_collection_routes(const std::string& path, const std::string& kind, const Handler& list_items);
     // Adds a change that can be needed during an outage. It also runs while its record cannot be stored yet.
     void add_recovery_route(HttpMethod method, const std::string& path, Precondition precondition, Handler handler);
     // A request needs no token, but one with a wrong token is refused.

@@ -141,6 +141,8 @@ private:
 
 }  // namespace
 
+Status check_tls_files(const Config::Admin& config) { return load_tls_context(config).status(); }
+
 Result<std::unique_ptr<httplib::Server>> make_http_transport(const Config::Admin& config,
                                                              const std::filesystem::path& config_path) {
     Result<ServerTlsContext> context = load_tls_context(config);

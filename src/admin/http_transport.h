@@ -18,6 +18,9 @@ constexpr size_t kMaxAdminBodySize = kMiB;
 constexpr const char* kBaseVersionHeader = "Base-Catalog-Version";
 constexpr const char* kBaseStatusHeader = "Base-Status-Id";
 
+// Fails if a node could not load the certificate and key of `config`.
+Status check_tls_files(const Config::Admin& config);
+
 // Returns a server that answers one request per connection, over TLS if `config` has a certificate. Commands
 // take the scheme and the trusted certificate from the current file, so until its restart the server also accepts TLS
 // with the certificate that `config_path` names.

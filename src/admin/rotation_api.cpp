@@ -8,6 +8,7 @@
 
 #include "admin/catalog_change.h"
 #include "common/bytes.h"
+#include "common/error_code.h"
 #include "common/files.h"
 #include "encryption/key_file.h"
 #include "rpc/node_directory.h"
@@ -43,7 +44,8 @@ Result<Json> retire_other_secrets(NodeDirectory& directory, const ApiRequest& re
 
 Result<Json> rotate_key(BlockingController& controller, const ApiRequest& request) {
     RETURN_IF_ERROR(check_base_version(controller, request));
-    RETURN_IF_ERROR(controller.call([&](ControllerNode& node) { return node.rotate_key(request.is_forced); }));
+    const Status status = controller.call([&](ControllerNode& node) { return node.rotate_key(request.is_forced); });
+    RETURN_IF_ERROR(absl::IsAlreadyExists(status) ? mark_already_applied(status) : status);
     const CatalogSnapshot catalog =
         controller.call([](ControllerNode& node) { return make_ready_future(node.get_cached_catalog()); });
     return Json{{"key_id", format_key_id(catalog->encryption.key_id)}};

@@ -4,10 +4,15 @@
 
 #include "admin/attachments.h"
 #include "admin/catalog_change.h"
+#include "admin/label_api.h"
+#include "admin/status_report.h"
+#include "catalog/catalog_size.h"
+#include "catalog/repetition.h"
 #include "catalog/snapshot_edits.h"
 #include "catalog/snapshot_locks.h"
 #include "catalog/snapshot_schedules.h"
 #include "catalog/volume_edits.h"
+#include "common/error_code.h"
 #include "common/unix_time.h"
 
 namespace vdarray {
@@ -75,6 +80,8 @@ Json describe_members(BlockingController& controller, const Catalog& catalog,
               snapshot->lock_end_time_ms > time_ms ? Json(format_unix_time(snapshot->lock_end_time_ms)) : Json()},
              {"is_scheduled", snapshot->is_scheduled},
              {"namespace_id", member.id != source->id ? Json(member.id) : Json()},
+             {"wwid", member.id != source->id ? Json(format_wwid(catalog, member.id)) : Json()},
+             {"labels", snapshot->labels},
              {"is_attached", attachment_ids.contains(member.get_attachment_id())}});
     }
     return descriptions;
@@ -92,6 +99,7 @@ Json describe_schedule(const Catalog& catalog, const std::string& name, uint64_t
             {"interval_seconds", schedule.interval_seconds},
             {"keep_count", schedule.keep_count},
             {"lock_seconds", schedule.lock_seconds},
+            {"labels", schedule.labels},
             {"next_time", format_unix_time(get_next_request_time_ms(schedule, time_ms))},
             {"is_at_limit", schedule.is_at_limit}};
 }
@@ -119,35 +127,66 @@ Result<std::vector<VolumeId>> resolve_selection(const Catalog& catalog, const Vo
 Result<Json> list_snapshots(BlockingController& controller, const ApiRequest& request) {
     const Result<CatalogSnapshot> catalog = controller.read_catalog();
     RETURN_IF_ERROR(catalog.status());
-    RETURN_IF_ERROR(request.check_parameter_names({"volume", "group"}));
-    if (request.parameters.size() > 1) return make_error(StatusCode::kInvalidArgument, "give either volume or group");
+    RETURN_IF_ERROR(request.check_parameter_names({"volume", "group", "label"}));
+    const Result<LabelChanges> selector = read_label_selector(request);
+    RETURN_IF_ERROR(selector.status());
+    if (request.parameters.contains("volume") && request.parameters.contains("group"))
+        return make_error(StatusCode::kInvalidArgument, "give either volume or group");
     VolumeSelection selection{.volume_group = request.get_parameter("group")};
     if (request.parameters.contains("volume")) selection.names = absl::StrSplit(request.get_parameter("volume"), ',');
     const Result<std::vector<VolumeId>> ids = resolve_selection(**catalog, selection);
     RETURN_IF_ERROR(ids.status());
-    const auto is_selected = [&](const Snapshot&, VolumeId id) { return std::ranges::binary_search(*ids, id); };
+    const auto is_selected = [&](const Snapshot& snapshot, VolumeId id) {
+        return std::ranges::binary_search(*ids, id) && has_labels(snapshot.labels, *selector);
+    };
     return describe_members(controller, **catalog, select_members(**catalog, is_selected));
 }
 
+// Returns the member VOLUME@SNAPSHOT, or the members of every snapshot that has the name SNAPSHOT.
+Result<Json> list_named_members(BlockingController& controller, const ApiRequest& request) {
+    const Result<CatalogSnapshot> catalog = controller.read_catalog();
+    RETURN_IF_ERROR(catalog.status());
+    if (SnapshotName::parse(request.name)) {
+        const Result<std::vector<MemberReference>> members = resolve_snapshot_names(**catalog, {request.name});
+        RETURN_IF_ERROR(members.status());
+        return describe_members(controller, **catalog, *members);
+    }
+    const std::vector<MemberReference> members =
+        select_members(**catalog, [&](const Snapshot& snapshot, VolumeId) { return snapshot.name == request.name; });
+    if (members.empty()) return get_snapshot_members(**catalog, request.name).status();
+    return describe_members(controller, **catalog, members);
+}
+
 Result<Json> create_snapshot(BlockingController& controller, const ApiRequest& request) {
-    RETURN_IF_ERROR(check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes", "lock_seconds"}));
+    RETURN_IF_ERROR(
+        check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes", "lock_seconds", "labels"}));
     const std::string name = request.body.at("name");
     const Result<VolumeSelection> selection = read_volume_selection(request.body);
     RETURN_IF_ERROR(selection.status());
     const Result<uint64_t> lock_seconds = read_seconds_field(request.body, "lock_seconds", kMaxLockSeconds);
     RETURN_IF_ERROR(lock_seconds.status());
+    const Result<LabelChanges> labels = read_labels(request.body);
+    RETURN_IF_ERROR(labels.status());
     const auto first_volume = std::make_shared<VolumeId>();
     const auto update = [=, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
         const Result<std::vector<VolumeId>> ids = resolve_selection(updated, *selection);
         RETURN_IF_ERROR(ids.status());
+        if (!ids->empty()) *first_volume = ids->front();
+        RETURN_IF_ERROR(check_snapshot_is_new(updated, name, *ids, *lock_seconds != 0, *labels));
         RETURN_IF_ERROR(request_snapshot(updated, name, *ids, time_ms));
-        *first_volume = ids->front();
-        if (*lock_seconds == 0) return Status();
-        return lock_snapshot(updated, updated.snapshots.get_entries().back().generation,
-                             time_ms + 1000 * *lock_seconds);
+        const Generation generation = updated.snapshots.get_entries().back().generation;
+        RETURN_IF_ERROR(change_snapshot_labels(updated, generation, *labels));
+        if (!labels->empty()) RETURN_IF_ERROR(check_provisioned_size(updated, kSnapshotCatalogMargin));
+        return *lock_seconds == 0 ? Status() : lock_snapshot(updated, generation, time_ms + 1000 * *lock_seconds);
     };
     Result<CatalogSnapshot> catalog =
         change_catalog(controller, request, update, make_snapshot_scope(name, selection->names));
+    if (is_already_applied(catalog.status())) {
+        // The earlier request can still be pending, and can be abandoned.
+        const Result<CatalogSnapshot> current = controller.read_catalog();
+        RETURN_IF_ERROR(current.status());
+        RETURN_IF_ERROR(wait_for_snapshot(controller, *current, *first_volume, name).status());
+    }
     if (catalog.ok()) catalog = wait_for_snapshot(controller, *catalog, *first_volume, name);
     RETURN_IF_ERROR(catalog.status());
     const Snapshot* created = (*catalog)->find_snapshot(*first_volume, name);
@@ -201,6 +240,8 @@ Result<Json> apply_deletion(BlockingController& controller, const ApiRequest& re
     const Result<std::vector<Volume>> members = get_named_members(**catalog, names);
     // An earlier deletion can be stored and not in force.
     if (!members.ok()) RETURN_IF_ERROR(controller.enforce_catalog(list_deleted_member_shards(**catalog, names)));
+    const auto exists = [&](const std::string& name) { return (*catalog)->find_snapshot(name).has_value(); };
+    if (!members.ok() && std::ranges::none_of(names, exists)) return mark_absence_as_applied(members.status());
     RETURN_IF_ERROR(members.status());
     if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller, *members));
     const auto update = [names, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
@@ -270,7 +311,7 @@ Result<Json> list_schedules(BlockingController& controller, const ApiRequest& /*
 
 Result<Json> add_schedule(BlockingController& controller, const ApiRequest& request) {
     RETURN_IF_ERROR(check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes", "interval_seconds",
-                                                     "keep_count", "lock_seconds", "may_replace"}));
+                                                     "keep_count", "lock_seconds", "may_replace", "labels"}));
     const std::string name = request.body.at("name");
     const Result<VolumeSelection> selection = read_volume_selection(request.body);
     RETURN_IF_ERROR(selection.status());
@@ -282,6 +323,8 @@ Result<Json> add_schedule(BlockingController& controller, const ApiRequest& requ
         return make_error(StatusCode::kInvalidArgument, "give interval_seconds and keep_count");
     const Result<uint64_t> lock_seconds = read_seconds_field(request.body, "lock_seconds", kMaxLockSeconds);
     RETURN_IF_ERROR(lock_seconds.status());
+    const Result<LabelChanges> labels = read_labels(request.body);
+    RETURN_IF_ERROR(labels.status());
     const bool may_replace = request.body.value("may_replace", false);
     const auto description = std::make_shared<Json>();
     const auto update = [=, time_ms = controller.get_unix_time_ms()](Catalog& catalog) {
@@ -293,6 +336,8 @@ Result<Json> add_schedule(BlockingController& controller, const ApiRequest& requ
                                         .volume_group = selection->volume_group,
                                         .lock_seconds = *lock_seconds};
         RETURN_IF_ERROR(set_schedule(catalog, name, schedule, may_replace));
+        RETURN_IF_ERROR(change_labels(catalog.schedules.at(name).labels, *labels));
+        if (!labels->empty()) RETURN_IF_ERROR(check_provisioned_size(catalog));
         *description = describe_schedule(catalog, name, time_ms);
         return Status();
     };
@@ -301,7 +346,9 @@ Result<Json> add_schedule(BlockingController& controller, const ApiRequest& requ
 }
 
 Result<Json> delete_schedule(BlockingController& controller, const ApiRequest& request) {
-    const auto update = [name = request.name](Catalog& catalog) { return remove_schedule(catalog, name); };
+    const auto update = [name = request.name](Catalog& catalog) {
+        return mark_absence_as_applied(remove_schedule(catalog, name));
+    };
     return make_empty_reply(change_catalog(controller, request, update).status());
 }
 
@@ -316,7 +363,8 @@ void add_snapshot_routes(HttpServer& server, BlockingController& controller) {
     add_route(HttpMethod::kDelete, "/v1/snapshots/{name}", Precondition::kBaseVersion, delete_named_snapshot);
     add_route(HttpMethod::kPost, "/v1/snapshot-deletions", Precondition::kBaseVersion, delete_listed_snapshots);
     add_route(HttpMethod::kPost, "/v1/snapshots/{name}/lock", Precondition::kBaseVersion, lock_named_snapshot);
-    add_route(HttpMethod::kGet, "/v1/schedules", Precondition::kNone, list_schedules);
+    add_route(HttpMethod::kGet, "/v1/snapshots/{name}", Precondition::kNone, list_named_members);
+    server.add_collection_routes("/v1/schedules", "schedule", std::bind_front(list_schedules, std::ref(controller)));
     add_route(HttpMethod::kPost, "/v1/schedules", Precondition::kBaseVersion, add_schedule);
     add_route(HttpMethod::kDelete, "/v1/schedules/{name}", Precondition::kBaseVersion, delete_schedule);
 }

@@ -64,8 +64,8 @@ CatalogUpdate add_reservation_check(BlockingController& controller, const SpaceL
 }
 
 void add_volume_group_routes(HttpServer& server, BlockingController& controller) {
-    server.add_api_route(HttpMethod::kGet, "/v1/volume-groups", Precondition::kNone,
-                         std::bind_front(list_volume_groups, std::ref(controller)));
+    server.add_collection_routes("/v1/volume-groups", "volume group",
+                                 std::bind_front(list_volume_groups, std::ref(controller)));
     server.add_api_route(HttpMethod::kPatch, "/v1/volume-groups/{name}", Precondition::kBaseVersion,
                          std::bind_front(set_volume_group_limits, std::ref(controller)));
 }

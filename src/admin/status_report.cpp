@@ -249,7 +249,11 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
     return result;
 }
 
-Json describe_volume(const Config& config, const ArrayStatus& status, const Volume& volume) {
+std::string format_wwid(const Catalog& catalog, VolumeId id) {
+    return fmt::format("eui.{:016x}{:016x}", catalog.get_volume_creator_id(id), id);
+}
+
+Json describe_volume(const Config& config, const ArrayStatus& status, const Catalog& catalog, const Volume& volume) {
     const VolumeUsage usage = get_volume_usage(status, volume);
     return {
         {"name", volume.name},
@@ -259,6 +263,8 @@ Json describe_volume(const Config& config, const ArrayStatus& status, const Volu
         {"used_bytes", usage.used_bytes},
         {"owner", volume.shard < status.shards.size() ? get_owner_name(config, status.shards[volume.shard]) : Json()},
         {"id", volume.id},
+        {"wwid", format_wwid(catalog, volume.id)},
+        {"labels", volume.labels},
         {"shard", volume.shard},
         {"group", volume.volume_group},
         {"iops_limit", volume.iops_limit},
@@ -284,6 +290,7 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
             {"nqn", host.nqn},
             {"addresses", host.addresses},
             {"multi_conn", host.allows_multi_conn},
+            {"labels", host.labels},
             {"volumes", volume_names},
             {"deleted_volumes", deleted_names},
             {"connect_commands", host.nqn.empty() ? Json::array() : Json(make_connect_commands(config, host.nqn))}};

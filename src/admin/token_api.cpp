@@ -6,6 +6,7 @@
 #include "admin/catalog_change.h"
 #include "catalog/catalog_size.h"
 #include "common/bytes.h"
+#include "common/error_code.h"
 #include "common/names.h"
 #include "common/unix_time.h"
 #include "io/system_random.h"
@@ -39,7 +40,21 @@ Json describe_token(const std::string& name, const AdminToken& token) {
             {"creator", token.creator.empty() ? Json() : Json(token.creator)}};
 }
 
+// True if `stored` has not expired, and has the role and the lifetime of `requested`.
+bool has_same_settings(const AdminToken& stored, const AdminToken& requested) {
+    if (stored.role != requested.role) return false;
+    if (requested.expiry_time_ms == 0) return stored.expiry_time_ms == 0;
+    return stored.expiry_time_ms > requested.creation_time_ms &&
+           stored.expiry_time_ms - stored.creation_time_ms == requested.expiry_time_ms - requested.creation_time_ms;
+}
+
 Status add_token(Catalog& catalog, const std::string& name, AdminToken token) {
+    if (const auto stored = catalog.tokens.find(name);
+        stored != catalog.tokens.end() && has_same_settings(stored->second, token)) {
+        return mark_already_applied(
+            make_error(StatusCode::kAlreadyExists,
+                       "token {} exists with this role, and cannot be shown again; revoke it to get a new one", name));
+    }
     if (name == kBuiltInTokenName || catalog.tokens.contains(name)) {
         return make_error(StatusCode::kAlreadyExists, "token {} exists; use another name", name);
     }
@@ -94,7 +109,8 @@ Result<Json> revoke_token(BlockingController& controller, const ApiRequest& requ
     }
     const CatalogUpdate update = [name = request.name](Catalog& catalog) {
         if (catalog.tokens.erase(name) > 0) return Status();
-        return make_error(StatusCode::kNotFound, "token {:?} does not exist; see `vdarray token list`", name);
+        return mark_already_applied(
+            make_error(StatusCode::kNotFound, "token {:?} does not exist; see `vdarray token list`", name));
     };
     return make_empty_reply(change_catalog(controller, request, update).status());
 }
@@ -121,8 +137,7 @@ Result<std::optional<AdminUser>> find_token_user(BlockingController& controller,
 }
 
 void add_token_routes(HttpServer& server, BlockingController& controller) {
-    server.add_api_route(HttpMethod::kGet, "/v1/tokens", Precondition::kNone,
-                         std::bind_front(list_tokens, std::ref(controller)));
+    server.add_collection_routes("/v1/tokens", "token", std::bind_front(list_tokens, std::ref(controller)));
     server.add_api_route(HttpMethod::kPost, "/v1/tokens", Precondition::kNone,
                          std::bind_front(create_token, std::ref(controller)));
     server.add_recovery_route(HttpMethod::kDelete, "/v1/tokens/{name}", Precondition::kBaseVersion,

@@ -41,7 +41,7 @@ struct VolumeStatistics {
         : VolumeStatistics(controller.get_view(), collect_volume_reports(controller)) {}
 
     Json describe_statistics(const Volume& volume) const {
-        Json result = describe_volume(*view.status.config, view.status, volume);
+        Json result = describe_volume(*view.status.config, view.status, *view.catalog, volume);
         result["traffic"] = describe_traffic(
             sum_traffic(get_volume_traffic(reports[0], volume.id), get_volume_traffic(reports[1], volume.id)));
         result["hosts"] = paths.list_hosts(volume.id);
@@ -70,7 +70,14 @@ Result<Json> show_volume(BlockingController& controller, const ApiRequest& reque
     const VolumeStatistics statistics(controller);
     RETURN_IF_ERROR(statistics.view.check_has_catalog());
     const Result<const Volume*> volume = get_volume(*statistics.view.catalog, request.name);
-    RETURN_IF_ERROR(volume.status());
+    // An outdated catalog does not show that the volume is absent.
+    if (!volume.ok()) {
+        const Result<CatalogSnapshot> catalog = controller.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        RETURN_IF_ERROR(get_volume(**catalog, request.name).status());
+        return make_error(StatusCode::kUnavailable, "volume {} was created during this request; repeat it",
+                          request.name);
+    }
     Json result = statistics.describe_statistics(**volume);
     result["paths"] = statistics.paths.describe_paths((*volume)->id);
     result["snapshots"] = describe_snapshots(controller, *statistics.view.catalog, (*volume)->id);

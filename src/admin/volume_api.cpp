@@ -2,13 +2,17 @@
 
 #include "admin/attachments.h"
 #include "admin/catalog_change.h"
+#include "admin/label_api.h"
 #include "admin/snapshot_api.h"
 #include "admin/space_limit_api.h"
 #include "admin/status_report.h"
+#include "catalog/catalog_size.h"
+#include "catalog/repetition.h"
 #include "catalog/snapshot_edits.h"
 #include "catalog/snapshot_locks.h"
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
+#include "common/error_code.h"
 #include "common/unix_time.h"
 #include "controller/pool_status.h"
 
@@ -29,13 +33,36 @@ struct CloneRequest {
     std::string snapshot;
     std::string name;  // Of the new volume or volume group.
     SpaceLimitChanges space_limits;
+    LabelChanges labels;
 };
 
 Result<CloneRequest> read_clone_request(const Json& body) {
-    RETURN_IF_ERROR(check_field_names(body, {"snapshot", "name", "quota_bytes"}));
+    RETURN_IF_ERROR(check_field_names(body, {"snapshot", "name", "quota_bytes", "labels"}));
     const Result<SpaceLimitChanges> space_limits = read_space_limits(body);
     RETURN_IF_ERROR(space_limits.status());
-    return CloneRequest{body.at("snapshot"), body.at("name"), *space_limits};
+    const Result<LabelChanges> labels = read_labels(body);
+    RETURN_IF_ERROR(labels.status());
+    return CloneRequest{body.at("snapshot"), body.at("name"), *space_limits, *labels};
+}
+
+// Runs `add_volumes`, and labels the volumes that it adds.
+Status add_labeled_volumes(Catalog& catalog, const LabelChanges& labels, absl::FunctionRef<Status()> add_volumes) {
+    const VolumeId first_id = catalog.next_volume_id;
+    RETURN_IF_ERROR(add_volumes());
+    if (labels.empty()) return {};
+    for (auto entry = catalog.volumes.lower_bound(first_id); entry != catalog.volumes.end(); ++entry)
+        RETURN_IF_ERROR(change_labels(entry->second.labels, labels));
+    return check_provisioned_size(catalog);
+}
+
+// A repeated command must not purge the next older volume of that name.
+Status check_purge_is_unambiguous(const Catalog& catalog, const std::string& name) {
+    const auto has_name = [&](const RecoverableVolume& deleted) { return deleted.volume.name == name; };
+    const size_t volume_count = std::ranges::count_if(catalog.recoverable_volumes, has_name);
+    if (volume_count <= 1) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} deleted volumes have the name {}; add --id, which `vdarray volume list --deleted` shows",
+                      volume_count, name);
 }
 
 // What a request for a rollback affects.
@@ -76,12 +103,26 @@ class VolumeApi {
 public:
     VolumeApi(const Config& config, BlockingController& controller) : config_(config), controller_(controller) {}
 
-    Result<Json> list_volumes(const ApiRequest& /*request*/) {
-        return describe_volumes(controller_.read_catalog(), [](const Volume&) { return true; });
+    Result<Json> list_volumes(const ApiRequest& request) {
+        const Result<LabelChanges> selector = read_label_selector(request);
+        RETURN_IF_ERROR(selector.status());
+        return describe_volumes(controller_.read_catalog(),
+                                [&](const Volume& volume) { return has_labels(volume.labels, *selector); });
+    }
+
+    Result<Json> describe_contents(const ApiRequest& request) {
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const Result<const Volume*> volume = get_volume(**catalog, request.name);
+        RETURN_IF_ERROR(volume.status());
+        const Result<bool> is_blank =
+            controller_.call([&](ControllerNode& node) { return node.is_volume_blank(**volume, (*catalog)->version); });
+        RETURN_IF_ERROR(is_blank.status());
+        return Json{{"id", (*volume)->id}, {"wwid", format_wwid(**catalog, (*volume)->id)}, {"is_blank", *is_blank}};
     }
 
     Result<Json> create_volumes(const ApiRequest& request) {
-        RETURN_IF_ERROR(check_field_names(request.body, {"names", "size_bytes", "group"}));
+        RETURN_IF_ERROR(check_field_names(request.body, {"names", "size_bytes", "group", "labels"}));
         const std::vector<std::string> names = request.body.at("names");
         const std::string volume_group = request.body.value("group", "");
         std::optional<uint64_t> size_bytes;
@@ -89,10 +130,15 @@ public:
         if (names.empty() || !size_bytes) {
             return make_error(StatusCode::kInvalidArgument, "give at least one name in names, and size_bytes");
         }
-        const Result<CatalogSnapshot> catalog = change_catalog(
-            controller_, request,
-            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, volume_group); },
-            make_resource_scope(names));
+        const Result<LabelChanges> labels = read_labels(request.body);
+        RETURN_IF_ERROR(labels.status());
+        const auto update = [=](Catalog& catalog) {
+            RETURN_IF_ERROR(check_volumes_are_new(catalog, names, *size_bytes, volume_group, *labels));
+            return add_labeled_volumes(
+                catalog, *labels, [&] { return vdarray::create_volumes(catalog, names, *size_bytes, volume_group); });
+        };
+        const Result<CatalogSnapshot> catalog =
+            change_catalog(controller_, request, update, make_resource_scope(names));
         const std::set<std::string> created_names(names.begin(), names.end());
         return describe_volumes(catalog, [&](const Volume& volume) { return created_names.contains(volume.name); });
     }
@@ -112,7 +158,8 @@ public:
         const Result<SpaceLimitChanges> space_limits = read_space_limits(request.body);
         RETURN_IF_ERROR(space_limits.status());
         changes.space_limits = *space_limits;
-        const auto update = [name = request.name, changes](Catalog& catalog) {
+        const auto update = [name = request.name, changes, is_rename = request.body.size() == 1](Catalog& catalog) {
+            if (is_rename) RETURN_IF_ERROR(check_rename_is_new(catalog, name, *changes.name));
             return vdarray::change_volume(catalog, name, changes);
         };
         return update_and_describe_volume(request, *changes.name, make_resource_scope({request.name, *changes.name}),
@@ -124,7 +171,11 @@ public:
         RETURN_IF_ERROR(clone.status());
         RETURN_IF_ERROR(check_are_undamaged({clone->snapshot}));
         const auto update = [clone](Catalog& catalog) {
-            RETURN_IF_ERROR(vdarray::clone_snapshot(catalog, clone->snapshot, clone->name));
+            RETURN_IF_ERROR(check_clone_is_new(catalog, clone->snapshot, clone->name, clone->space_limits.quota_bytes,
+                                               clone->labels));
+            RETURN_IF_ERROR(add_labeled_volumes(catalog, clone->labels, [&] {
+                return vdarray::clone_snapshot(catalog, clone->snapshot, clone->name);
+            }));
             return vdarray::change_volume(catalog, clone->name, {.space_limits = clone->space_limits});
         };
         return update_and_describe_volume(request, clone->name,
@@ -161,7 +212,11 @@ public:
             names.ok())
             RETURN_IF_ERROR(check_are_undamaged(*names));
         const auto update = [volume_group = request.name, clone](Catalog& catalog) {
-            RETURN_IF_ERROR(vdarray::clone_volume_group(catalog, volume_group, clone->snapshot, clone->name));
+            RETURN_IF_ERROR(check_volume_group_clone_is_new(catalog, volume_group, clone->snapshot, clone->name,
+                                                            clone->space_limits.quota_bytes, clone->labels));
+            RETURN_IF_ERROR(add_labeled_volumes(catalog, clone->labels, [&] {
+                return vdarray::clone_volume_group(catalog, volume_group, clone->snapshot, clone->name);
+            }));
             return change_volume_group(catalog, clone->name, clone->space_limits);
         };
         return describe_volumes(
@@ -182,7 +237,7 @@ public:
             return make_error(StatusCode::kNotFound, "{}; `vdarray volume purge` frees a deleted one",
                               get_message(volume.status()));
         }
-        RETURN_IF_ERROR(volume.status());
+        RETURN_IF_ERROR(mark_absence_as_applied(volume.status()));
         if (request.id && *request.id != (*volume)->id) {
             return make_error(StatusCode::kAborted, "volume {} has id {}, not {}; nothing was deleted", request.name,
                               (*volume)->id, *request.id);
@@ -214,7 +269,7 @@ public:
             volumes.push_back({{"name", volume.name},
                                {"id", volume.id},
                                {"size_bytes", volume.size_bytes},
-                               {"stored_bytes", describe_volume(config_, status, volume).at("stored_bytes")},
+                               {"stored_bytes", describe_volume(config_, status, **catalog, volume).at("stored_bytes")},
                                {"snapshot_count", snapshot_counts[volume.id]},
                                {"deletion_time", format_unix_time(deleted.deletion_time_ms)},
                                {"remaining_seconds", (kRecoveryPeriod - deleted.age_minutes * 1min) / 1s}});
@@ -230,6 +285,7 @@ public:
         const auto released_bytes = std::make_shared<uint64_t>();
         const auto update = [name = request.name, id, new_name, released_bytes,
                              status = controller_.get_view().status](Catalog& catalog) {
+            RETURN_IF_ERROR(check_undeletion_is_new(catalog, name, id, new_name));
             RETURN_IF_ERROR(vdarray::undelete_volume(catalog, name, id, new_name));
             *released_bytes = release_excess_reservation(catalog, catalog.find_volume(new_name)->id,
                                                          make_pool_space(*status.config, status).capacity_bytes,
@@ -248,7 +304,12 @@ public:
         RETURN_IF_ERROR(request.read_positive_parameter("id", kMaxAddressableVolumeId, id));
         const auto update = [name = request.name, id, base_version = request.base_version](Catalog& catalog) {
             const Result<const RecoverableVolume*> deleted = get_recoverable_volume(catalog, name, id);
-            RETURN_IF_ERROR(deleted.status());
+            // A volume that has not been deleted is not in the requested state.
+            const Volume* existing = catalog.find_volume(name);
+            if (!deleted.ok() && existing != nullptr && id.value_or(existing->id) == existing->id)
+                return deleted.status();
+            RETURN_IF_ERROR(mark_absence_as_applied(deleted.status()));
+            if (!id) RETURN_IF_ERROR(check_purge_is_unambiguous(catalog, name));
             RETURN_IF_ERROR(check_deletion_precondition(&(*deleted)->volume, base_version));
             purge_volume(catalog, (*deleted)->volume.id);
             return Status();
@@ -316,7 +377,8 @@ private:
         const ArrayStatus status = controller_.get_view().status;
         Json volumes = Json::array();
         for (const auto& [id, volume] : (*catalog)->volumes) {
-            if (is_selected(volume) && !volume.is_deleting) volumes.push_back(describe_volume(config_, status, volume));
+            if (is_selected(volume) && !volume.is_deleting)
+                volumes.push_back(describe_volume(config_, status, **catalog, volume));
         }
         return volumes;
     }
@@ -328,7 +390,7 @@ private:
         RETURN_IF_ERROR(catalog.status());
         const Result<const Volume*> volume = get_volume(**catalog, name);
         RETURN_IF_ERROR(volume.status());
-        return describe_volume(config_, controller_.get_view().status, **volume);
+        return describe_volume(config_, controller_.get_view().status, **catalog, **volume);
     }
 
     const Config& config_;
@@ -351,7 +413,9 @@ void add_volume_routes(HttpServer& server, const Config& config, BlockingControl
     add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/clone", Precondition::kNone, &VolumeApi::clone_volume_group);
     add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/rollback", Precondition::kBaseVersion,
               &VolumeApi::roll_back_volume_group);
-    add_route(HttpMethod::kGet, "/v1/deleted-volumes", Precondition::kNone, &VolumeApi::list_deleted_volumes);
+    add_route(HttpMethod::kGet, "/v1/volumes/{name}/contents", Precondition::kNone, &VolumeApi::describe_contents);
+    server.add_collection_routes("/v1/deleted-volumes", "deleted volume",
+                                 std::bind_front(&VolumeApi::list_deleted_volumes, api));
     server.add_recovery_route(HttpMethod::kPost, "/v1/deleted-volumes/{name}/undelete", Precondition::kBaseVersion,
                               std::bind_front(&VolumeApi::undelete_volume, api));
     add_route(HttpMethod::kDelete, "/v1/deleted-volumes/{name}", Precondition::kBaseVersionOrId,

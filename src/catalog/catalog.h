@@ -53,6 +53,8 @@ struct Volume {
 
     // The holds that were pending at the deletion of this volume. They include it, even if their marker is later.
     std::vector<HoldId> pending_hold_ids;
+    Labels labels;
+    std::string previous_name;  // Before its last rename or undeletion. Identifies a repetition of that command.
 
     bool is_snapshot() const { return generation != kHeadGeneration; }
     VolumeDataset get_dataset() const { return {branch == kNoBranch ? BranchId{id} : branch, generation}; }
@@ -61,7 +63,7 @@ struct Volume {
 
     VDARRAY_TAGGED_FIELDS(id, name, volume_group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
                           client_generations, kSinceVersion4, branch, generation, origin_generation, origin_name,
-                          space_limits, has_revoked_grant, pending_hold_ids, was_undeleted)
+                          space_limits, has_revoked_grant, pending_hold_ids, was_undeleted, labels, previous_name)
 };
 
 // A deleted volume that has not been purged. Its snapshots and grants remain in the catalog, without effect.
@@ -81,9 +83,10 @@ struct SnapshotSchedule {
     bool is_at_limit = false;           // Its next snapshot would exceed a limit of the array.
     std::string volume_group;   // If not empty, absent `volumes` stands for the members of this volume group only.
     uint64_t lock_seconds = 0;  // For each of its snapshots.
+    Labels labels;
 
     VDARRAY_TAGGED_FIELDS(volumes, interval_seconds, keep_count, last_request_time_ms, is_at_limit, volume_group,
-                          lock_seconds)
+                          lock_seconds, labels)
 };
 
 struct DeletedVolume {
@@ -103,12 +106,13 @@ struct Host {
     bool allows_multi_conn =
         false;  // Otherwise the host is exclusive: one NBD connection at a time writes to a volume.
     std::map<VolumeId, uint64_t> nbd_writers;  // The association that may write. See frontend/nbd/writer_fence.h.
+    Labels labels;
 
     // For a granted or revoked volume, the catalog version in which its last grant began. It can be 0 if no revocation
     // preceded that grant.
     uint64_t get_grant_version(VolumeId id) const;
     VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes, kSinceVersion4, revoked_volumes, grant_versions,
-                          allows_multi_conn, nbd_writers)
+                          allows_multi_conn, nbd_writers, labels)
 };
 
 // The connections from one address to one export that have not ended with NBD_CMD_DISC. See catalog/nbd_sessions.h.

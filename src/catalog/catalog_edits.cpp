@@ -23,8 +23,9 @@ Status validate_nqn(const std::string& nqn) {
 }
 
 // A shared NQN or address would give one host the grants of another.
-Status check_identity_is_unique(const Catalog& catalog, const Host& host) {
+Status check_identity_is_unique(const Catalog& catalog, const std::string& host_name, const Host& host) {
     for (const auto& [name, other] : catalog.hosts) {
+        if (name == host_name) continue;
         const auto address = std::ranges::find_first_of(host.addresses, other.addresses);
         const bool is_address_shared = address != host.addresses.end();
         if (is_address_shared || (!host.nqn.empty() && host.nqn == other.nqn)) {
@@ -116,11 +117,18 @@ Result<const Host*> get_host(const Catalog& catalog, const std::string& name) {
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
                 const std::vector<std::string>& addresses) {
-    RETURN_IF_ERROR(validate_name(name, "host name"));
     if (catalog.hosts.contains(name)) {
-        return make_error(StatusCode::kAlreadyExists, "host {} already exists; choose another name", name);
+        return make_error(StatusCode::kAlreadyExists, "host {} already exists with other settings; choose another name",
+                          name);
     }
-    if (catalog.hosts.size() >= kMaxHostCount) {
+    RETURN_IF_ERROR(set_host_identity(catalog, name, nqn, addresses));
+    return check_provisioned_size(catalog);
+}
+
+Status set_host_identity(Catalog& catalog, const std::string& name, const std::string& nqn,
+                         const std::vector<std::string>& addresses) {
+    RETURN_IF_ERROR(validate_name(name, "host name"));
+    if (catalog.hosts.size() >= kMaxHostCount && !catalog.hosts.contains(name)) {
         return make_error(StatusCode::kResourceExhausted, "the limit of {} hosts is reached; remove one first",
                           kMaxHostCount);
     }
@@ -130,15 +138,24 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
                           kMaxHostAddressCount);
     }
     if (!nqn.empty()) RETURN_IF_ERROR(validate_nqn(nqn));
-    Host host{.nqn = nqn};
+    Host host = catalog.hosts.contains(name) ? catalog.hosts.at(name) : Host();
+    const std::string previous_nqn = std::exchange(host.nqn, nqn);
+    const std::vector<std::string> previous_addresses = std::exchange(host.addresses, {});
     for (const std::string& address : addresses) {
         const Result<std::string> normalized = normalize_address(address);
         RETURN_IF_ERROR(normalized.status());
         host.addresses.push_back(*normalized);
     }
-    RETURN_IF_ERROR(check_identity_is_unique(catalog, host));
+    const auto is_kept = [&](const std::string& address) { return std::ranges::count(host.addresses, address) > 0; };
+    if ((!previous_nqn.empty() && previous_nqn != nqn) || !std::ranges::all_of(previous_addresses, is_kept)) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "host {0} cannot lose its NQN or an address, as their writes can be in flight; run `vdarray "
+                          "host remove {0}` first",
+                          name);
+    }
+    RETURN_IF_ERROR(check_identity_is_unique(catalog, name, host));
     catalog.hosts[name] = std::move(host);
-    return check_provisioned_size(catalog);
+    return {};
 }
 
 Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_allowed) {

@@ -19,6 +19,9 @@ Result<const Host*> get_host(const Catalog& catalog, const std::string& name);
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
                 const std::vector<std::string>& addresses);
+// Adds the host, or gives an existing one an NQN or more addresses. The caller checks the size of the catalog.
+Status set_host_identity(Catalog& catalog, const std::string& name, const std::string& nqn,
+                         const std::vector<std::string>& addresses);
 Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_allowed);
 // Revokes the host's grants. It stays in the catalog while it has an unconfirmed revocation.
 Status start_host_removal(Catalog& catalog, const std::string& name);

@@ -242,6 +242,7 @@ void delete_snapshot_members(Catalog& catalog, const std::set<VolumeDataset>& da
             };
             Snapshot deleted_part = snapshot;
             deleted_part.state = SnapshotState::kDeleting;
+            deleted_part.labels.clear();
             deleted_part.pending_hold_ids = list_including_holds(catalog, snapshot);
             std::erase_if(deleted_part.members, std::not_fn(is_deleted));
             std::erase_if(snapshot.members, is_deleted);

@@ -41,6 +41,30 @@ Status validate_schedule(const std::string& name, const SnapshotSchedule& schedu
                       schedule.keep_count, kMaxVolumeSnapshotCount - 1);
 }
 
+}  // namespace
+
+Status store_schedule(Catalog& catalog, const std::string& name, SnapshotSchedule schedule, bool may_replace) {
+    RETURN_IF_ERROR(validate_schedule(name, schedule));
+    if (const auto entry = catalog.schedules.find(name); entry != catalog.schedules.end()) {
+        const SnapshotSchedule& stored = entry->second;
+        const bool has_same_volumes =
+            stored.volumes == schedule.volumes && stored.volume_group == schedule.volume_group;
+        const bool is_unchanged = has_same_volumes && stored.interval_seconds == schedule.interval_seconds &&
+                                  stored.keep_count == schedule.keep_count &&
+                                  stored.lock_seconds == schedule.lock_seconds;
+        if (!is_unchanged && !may_replace) {
+            return make_error(StatusCode::kAlreadyExists,
+                              "schedule {} exists with other settings; choose another name, or add --replace", name);
+        }
+        if (has_same_volumes) schedule.last_request_time_ms = stored.last_request_time_ms;
+        schedule.labels = stored.labels;
+    }
+    catalog.schedules[name] = std::move(schedule);
+    if (catalog.schedules.size() <= kMaxScheduleCount) return {};
+    return make_error(StatusCode::kResourceExhausted, "the limit of {} schedules is reached; remove one first",
+                      kMaxScheduleCount);
+}
+
 // Each schedule has one more snapshot than it keeps until the oldest is removed.
 Status check_scheduled_snapshot_count(const Catalog& catalog) {
     absl::flat_hash_map<std::string, size_t> volume_counts;  // By volume group. The empty name counts all volumes.
@@ -59,32 +83,18 @@ Status check_scheduled_snapshot_count(const Catalog& catalog) {
                       kMaxVolumeSnapshotCount);
 }
 
-}  // namespace
-
 Status set_schedule(Catalog& catalog, const std::string& name, SnapshotSchedule schedule, bool may_replace) {
-    RETURN_IF_ERROR(validate_schedule(name, schedule));
-    if (const auto entry = catalog.schedules.find(name); entry != catalog.schedules.end()) {
-        const SnapshotSchedule& stored = entry->second;
-        const bool has_same_volumes =
-            stored.volumes == schedule.volumes && stored.volume_group == schedule.volume_group;
-        const bool is_unchanged = has_same_volumes && stored.interval_seconds == schedule.interval_seconds &&
-                                  stored.keep_count == schedule.keep_count &&
-                                  stored.lock_seconds == schedule.lock_seconds;
-        if (!is_unchanged && !may_replace) {
-            return make_error(StatusCode::kAlreadyExists,
-                              "schedule {} exists with other settings; choose another name, or add --replace", name);
-        }
-        if (has_same_volumes) schedule.last_request_time_ms = stored.last_request_time_ms;
-    }
-    catalog.schedules[name] = std::move(schedule);
+    RETURN_IF_ERROR(store_schedule(catalog, name, std::move(schedule), may_replace));
     RETURN_IF_ERROR(check_provisioned_size(catalog));
-    if (catalog.schedules.size() <= kMaxScheduleCount) return check_scheduled_snapshot_count(catalog);
-    return make_error(StatusCode::kResourceExhausted, "the limit of {} schedules is reached; remove one first",
-                      kMaxScheduleCount);
+    return check_scheduled_snapshot_count(catalog);
 }
 
 Status remove_schedule(Catalog& catalog, const std::string& name) {
-    if (catalog.schedules.erase(name) > 0) return {};
+    return catalog.schedules.erase(name) > 0 ? Status() : check_schedule_exists(catalog, name);
+}
+
+Status check_schedule_exists(const Catalog& catalog, const std::string& name) {
+    if (catalog.schedules.contains(name)) return {};
     return make_error(StatusCode::kNotFound,
                       "schedule {:?} does not exist; `vdarray snapshot schedules` shows the names", name);
 }

@@ -12,8 +12,12 @@ constexpr size_t kMaxScheduleCount = 1024;
 // Its snapshots are named NAME-TIME, and those of an earlier schedule of that name count as its
 // own.
 Status set_schedule(Catalog& catalog, const std::string& name, SnapshotSchedule schedule, bool may_replace = false);
+// The parts of set_schedule, for an edit of many schedules. A replaced schedule keeps its labels.
+Status store_schedule(Catalog& catalog, const std::string& name, SnapshotSchedule schedule, bool may_replace);
+Status check_scheduled_snapshot_count(const Catalog& catalog);
 // Keeps its snapshots.
 Status remove_schedule(Catalog& catalog, const std::string& name);
+Status check_schedule_exists(const Catalog& catalog, const std::string& name);
 // Omits deleted volumes.
 std::vector<VolumeId> list_scheduled_volumes(const Catalog& catalog, const SnapshotSchedule& schedule);
 

@@ -26,6 +26,7 @@ Bytes encode_columns(const std::vector<Snapshot>& snapshots) {
     for (const Snapshot& snapshot : snapshots) encoder(snapshot.state, snapshot.is_scheduled, snapshot.name);
     for (const Snapshot& snapshot : snapshots) encoder(snapshot.members);
     for (const Snapshot& snapshot : snapshots) encoder(snapshot.pending_hold_ids);
+    for (const Snapshot& snapshot : snapshots) encoder(snapshot.labels);
     return bytes;
 }
 
@@ -48,6 +49,7 @@ std::optional<std::vector<Snapshot>> decode_columns(ByteSpan bytes) {
     for (Snapshot& snapshot : snapshots) decoder(snapshot.state, snapshot.is_scheduled, snapshot.name);
     for (Snapshot& snapshot : snapshots) decoder(snapshot.members);
     for (Snapshot& snapshot : snapshots) decoder(snapshot.pending_hold_ids);
+    for (Snapshot& snapshot : snapshots) decoder(snapshot.labels);
     if (!decoder.is_complete()) return std::nullopt;
     return snapshots;
 }

@@ -1,6 +1,7 @@
 // The snapshots of an array, as the catalog stores them. See docs/formats/roots.md.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,6 +11,9 @@
 #include "format/versions.h"
 
 namespace vdarray {
+
+// Keys and values that an administrator attaches to an object. The array does not interpret them.
+using Labels = std::map<std::string, std::string>;
 
 // One volume of a snapshot.
 struct SnapshotMember {
@@ -39,6 +43,7 @@ struct Snapshot {
     uint64_t lock_end_time_ms = 0;        // Unix time. Until then, neither it nor its volumes can be deleted.
     // The holds that were pending at the deletion of this snapshot. They include it, even if their marker is later.
     std::vector<HoldId> pending_hold_ids;
+    Labels labels;
 
     bool is_pending() const { return state == SnapshotState::kPending || state == SnapshotState::kPendingUndo; }
     bool is_active() const { return state == SnapshotState::kActive; }
@@ -56,6 +61,7 @@ public:
     const std::vector<Snapshot>& get_entries() const { return contents_->snapshots; }
     size_t get_member_count() const { return contents_->member_count; }
     size_t get_encoded_size() const { return contents_->compressed_bytes.size(); }
+    size_t get_uncompressed_size() const { return contents_->uncompressed_size; }
     // True if it was decoded from invalid input. It is then empty.
     bool is_malformed() const { return contents_->is_malformed; }
 

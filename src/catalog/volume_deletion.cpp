@@ -101,7 +101,7 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
     RETURN_IF_ERROR(check_new_volume_names(catalog, {new_name}));
     const VolumeId volume_id = (*deleted)->volume.id;
     Volume& volume = catalog.volumes[volume_id] = *extract_recoverable_volume(catalog, volume_id);
-    volume.name = new_name;
+    volume.previous_name = std::exchange(volume.name, new_name);
     volume.was_undeleted = true;
     volume.pending_hold_ids.clear();
     // Each grant begins anew, so that the requests from before the deletion remain refused.

@@ -9,13 +9,6 @@
 namespace vdarray {
 namespace {
 
-Result<uint64_t> round_volume_size(uint64_t size_bytes) {
-    if (size_bytes >= kBlockSize && size_bytes <= kMaxVolumeSize) return round_up(size_bytes, kSectorSize);
-    return make_error(StatusCode::kInvalidArgument,
-                      "volume size {} is out of range; use a size from {} to {}, with its unit, such as 300GB",
-                      format_size(size_bytes), format_size(kBlockSize), format_size(kMaxVolumeSize));
-}
-
 class ShardSelector {
 public:
     explicit ShardSelector(const Catalog& catalog) : volume_counts_(catalog.shard_count) {
@@ -165,43 +158,62 @@ Status add_volume(Catalog& catalog, Volume volume) {
     return {};
 }
 
+Result<uint64_t> round_volume_size(uint64_t size_bytes) {
+    if (size_bytes >= kBlockSize && size_bytes <= kMaxVolumeSize) return round_up(size_bytes, kSectorSize);
+    return make_error(StatusCode::kInvalidArgument,
+                      "volume size {} is out of range; use a size from {} to {}, with its unit, such as 300GB",
+                      format_size(size_bytes), format_size(kBlockSize), format_size(kMaxVolumeSize));
+}
+
+Status add_empty_volumes(Catalog& catalog, std::vector<Volume> volumes) {
+    ShardSelector selector(catalog);
+    for (Volume& volume : volumes) {
+        selector.assign_shard(volume);
+        RETURN_IF_ERROR(add_volume(catalog, std::move(volume)));
+    }
+    return {};
+}
+
 Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
                       const std::string& volume_group) {
     const Result<uint64_t> rounded_size = round_volume_size(size_bytes);
     RETURN_IF_ERROR(rounded_size.status());
     if (!volume_group.empty()) RETURN_IF_ERROR(validate_name(volume_group, "group name"));
     RETURN_IF_ERROR(check_new_volume_names(catalog, names));
-    ShardSelector selector(catalog);
-    for (const std::string& name : names) {
-        Volume volume{.name = name, .volume_group = volume_group, .size_bytes = *rounded_size};
-        selector.assign_shard(volume);
-        RETURN_IF_ERROR(add_volume(catalog, std::move(volume)));
-    }
+    std::vector<Volume> volumes;
+    volumes.reserve(names.size());
+    for (const std::string& name : names)
+        volumes.push_back({.name = name, .volume_group = volume_group, .size_bytes = *rounded_size});
+    RETURN_IF_ERROR(add_empty_volumes(catalog, std::move(volumes)));
     return check_provisioned_size(catalog);
+}
+
+Status change_volume_settings(Volume& volume, const VolumeChanges& changes) {
+    const Result<uint64_t> size_bytes = round_volume_size(changes.size_bytes.value_or(volume.size_bytes));
+    RETURN_IF_ERROR(size_bytes.status());
+    if (*size_bytes < volume.size_bytes) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "volume {} cannot shrink to {}; use a size of at least {}, or copy it to a new volume",
+                          volume.name, format_size(*size_bytes), format_size(volume.size_bytes));
+    }
+    volume.size_bytes = *size_bytes;
+    volume.iops_limit = changes.iops_limit.value_or(volume.iops_limit);
+    volume.bandwidth_limit = changes.bandwidth_limit.value_or(volume.bandwidth_limit);
+    changes.space_limits.apply_to(volume.space_limits);
+    return validate_space_limits(volume.space_limits);
 }
 
 Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes) {
     const Result<const Volume*> current = get_volume(catalog, name);
     RETURN_IF_ERROR(current.status());
     Volume& volume = catalog.volumes.at((*current)->id);
-    const Result<uint64_t> size_bytes = round_volume_size(changes.size_bytes.value_or(volume.size_bytes));
-    RETURN_IF_ERROR(size_bytes.status());
-    if (*size_bytes < volume.size_bytes) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "volume {} cannot shrink to {}; use a size of at least {}, or copy it to a new volume", name,
-                          format_size(*size_bytes), format_size(volume.size_bytes));
-    }
-    volume.size_bytes = *size_bytes;
-    volume.iops_limit = changes.iops_limit.value_or(volume.iops_limit);
-    volume.bandwidth_limit = changes.bandwidth_limit.value_or(volume.bandwidth_limit);
-    changes.space_limits.apply_to(volume.space_limits);
-    RETURN_IF_ERROR(validate_space_limits(volume.space_limits));
+    RETURN_IF_ERROR(change_volume_settings(volume, changes));
     if (!changes.name || *changes.name == name) return {};
     RETURN_IF_ERROR(check_names_are_unused(catalog, {*changes.name}));
     for (auto& [id, snapshot] : catalog.granted_snapshots) {
         if (snapshot.name.starts_with(name + '@')) snapshot.name.replace(0, name.size(), *changes.name);
     }
-    volume.name = *changes.name;
+    volume.previous_name = std::exchange(volume.name, *changes.name);
     return {};
 }
 

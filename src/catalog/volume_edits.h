@@ -33,6 +33,10 @@ Status add_volume(Catalog& catalog, Volume volume);
 // volumes.
 Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
                       const std::string& volume_group);
+// Rounds up to whole sectors, and checks the range.
+Result<uint64_t> round_volume_size(uint64_t size_bytes);
+// Assigns their ids and shards. Their names have passed check_new_volume_names, and their sizes round_volume_size.
+Status add_empty_volumes(Catalog& catalog, std::vector<Volume> volumes);
 
 struct VolumeChanges {
     std::optional<uint64_t> size_bytes;  // Not below the current size.
@@ -42,6 +46,8 @@ struct VolumeChanges {
     SpaceLimitChanges space_limits;
 };
 
+// Ignores `changes.name`.
+Status change_volume_settings(Volume& volume, const VolumeChanges& changes);
 Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes);
 
 }  // namespace vdarray

@@ -7,10 +7,13 @@
 #include <iostream>
 
 #include "admin/json.h"
+#include "common/error_code.h"
 #include "common/units.h"
 
 namespace vdarray {
 namespace {
+
+constexpr int kAlreadyAppliedExitStatus = 3;
 
 // Also flushes the output. The libraries for files, JSON and formatting report errors by exceptions.
 Status run_action(const std::function<Status()>& action) {
@@ -41,12 +44,19 @@ CLI::Validator make_unit_parser(std::function<Result<uint64_t>(std::string_view)
 
 }  // namespace
 
+std::string format_error(const Status& error, bool is_json) {
+    if (!is_json) return fmt::format("{}: {}\n", is_already_applied(error) ? "unchanged" : "error", get_message(error));
+    const Json description = {{"error", get_message(error)}, {"code", get_error_code(error)}};
+    return description.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
 void set_action(CLI::App& command, std::function<Status()> action) {
-    command.callback([action = std::move(action)] {
+    command.callback([&command, action = std::move(action)] {
         const Status status = run_action(action);
         if (status.ok()) return;
-        std::cerr << "error: " << get_message(status) << '\n';
-        throw CLI::RuntimeError(1);
+        const CLI::Option* json_flag = command.get_option_no_throw("--json");
+        std::cerr << format_error(status, json_flag != nullptr && json_flag->count() > 0);
+        throw CLI::RuntimeError(is_already_applied(status) ? kAlreadyAppliedExitStatus : 1);
     });
 }
 

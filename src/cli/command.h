@@ -9,7 +9,9 @@ namespace vdarray {
 
 constexpr const char* kDefaultConfigPath = "/etc/vdarray/vdarray.toml";
 
-// Runs `action` if `command` is selected. An error is printed, and makes the exit status 1.
+// Returns one line for standard error.
+std::string format_error(const Status& error, bool is_json);
+// Runs `action` if `command` is selected. An error is printed, and makes the exit status 1, or 3 if is_already_applied.
 void set_action(CLI::App& command, std::function<Status()> action);
 
 // Let an integer option accept units. A duration is stored in nanoseconds. Use with CLI::Option::transform.
@@ -33,6 +35,7 @@ std::shared_ptr<bool> add_flag(CLI::App& command, const std::string& name, const
 void add_config_option(CLI::App& command, std::string& path);
 
 // The command groups.
+void add_apply_command(CLI::App& app);
 void add_array_command(CLI::App& app);
 void add_expand_command(CLI::App& array);
 void add_cluster_command(CLI::App& app);
@@ -49,6 +52,7 @@ void add_status_command(CLI::App& app);
 void add_support_bundle_command(CLI::App& app);
 void add_token_command(CLI::App& app);
 void add_volume_command(CLI::App& app);
+void add_volume_export_command(CLI::App& group);
 void add_volume_show_command(CLI::App& group);
 
 }  // namespace vdarray

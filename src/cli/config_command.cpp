@@ -1,10 +1,12 @@
 #include <fmt/format.h>
+#include "admin/http_transport.h"
 #include "cli/command.h"
 #include "cli/drive_storage_checks.h"
 #include "common/config_file.h"
 #include "common/config_table.h"
 #include "common/files.h"
 #include "encryption/key_file.h"
+#include "io/socket.h"
 #include "s3/credentials.h"
 
 namespace vdarray {
@@ -58,6 +60,33 @@ Result<std::string> describe_key_file(const Config& config, const std::filesyste
     return fmt::format("Ids of the keys in encryption.key_file: {:016x}", fmt::join(compute_key_ids(*keys), ", "));
 }
 
+// Other machines cannot reach a node at a loopback or wildcard address, and `host` has one by default.
+Status check_hosts_are_reachable(const Config& config) {
+    const NodeConfig* local_node = nullptr;
+    std::vector<const NodeConfig*> other_nodes;
+    visit_nodes(config, [&](const NodeConfig& node) {
+        const bool is_local = node.host.starts_with("127.") || node.host == "localhost" || node.host == "::1" ||
+                              node.host == "0.0.0.0" || node.host == "::";
+        if (is_local) local_node = &node;
+        if (!is_local) other_nodes.push_back(&node);
+    });
+    if (local_node == nullptr) return {};
+    for (const NodeConfig* node : other_nodes) {
+        if (open_listening_socket({node->host, 0}).ok()) continue;
+        return make_error(StatusCode::kInvalidArgument,
+                          "{}.host is {}, which {} on {} cannot reach; set it to the address of the node's machine",
+                          local_node->name, local_node->host, node->name, node->host);
+    }
+    return {};
+}
+
+Status check_admin_certificate(Config::Admin admin, const std::filesystem::path& directory) {
+    if (admin.tls_certificate_file.empty()) return {};
+    admin.tls_certificate_file = directory / admin.tls_certificate_file;
+    admin.tls_key_file = directory / admin.tls_key_file;
+    return check_tls_files(admin);
+}
+
 Status check_config_file(const std::filesystem::path& path) {
     const Result<Config> config = load_config_file(path);
     RETURN_IF_ERROR(config.status());
@@ -65,6 +94,8 @@ Status check_config_file(const std::filesystem::path& path) {
     for (const DriveNodeConfig& spare : config->spares) RETURN_IF_ERROR(check_log_path_is_stable(spare));
     const Result<bool> has_files = check_referenced_files(*config, path.parent_path());
     RETURN_IF_ERROR(has_files.status());
+    if (*has_files) RETURN_IF_ERROR(check_admin_certificate(config->admin, path.parent_path()));
+    RETURN_IF_ERROR(check_hosts_are_reachable(*config));
     const Result<std::string> key_description = describe_key_file(*config, path.parent_path());
     RETURN_IF_ERROR(key_description.status());
     fmt::print("{}\n# {}\n", format_config(*config), *key_description);

@@ -1,4 +1,5 @@
 #include "cli/api_command.h"
+#include "cli/label_options.h"
 #include "cli/output.h"
 
 namespace vdarray {
@@ -33,10 +34,11 @@ void add_registration_command(CLI::App& parent) {
         add_value<std::vector<std::string>>(command, "--address", "IP", "For NBD: a source address. Can be repeated");
     command.get_option("--address")->allow_extra_args(false);
     const auto allows_multi_conn = add_flag(command, "--multi-conn", kMultiConnDescription);
+    const auto set_labels = add_label_option(command);
     const auto request = [=](const AdminClient& client) {
-        return client.call(
-            "POST", "/v1/hosts",
-            {{"name", *name}, {"nqn", *nqn}, {"addresses", *addresses}, {"multi_conn", *allows_multi_conn}});
+        Json body = {{"name", *name}, {"nqn", *nqn}, {"addresses", *addresses}, {"multi_conn", *allows_multi_conn}};
+        set_labels(body);
+        return client.call("POST", "/v1/hosts", body);
     };
     set_api_request(command, request, print_host);
 }
@@ -129,9 +131,14 @@ void add_host_command(CLI::App& app) {
     CLI::App& parent = *app.add_subcommand("host", "Control which hosts see which volumes");
     parent.require_subcommand(1);
     add_registration_command(parent);
+    CLI::App& list = *parent.add_subcommand("list", "List the hosts and their grants");
     set_api_request(
-        *parent.add_subcommand("list", "List the hosts and their grants"),
-        [](const AdminClient& client) { return client.call("GET", "/v1/hosts"); }, print_hosts);
+        list,
+        [filter_hosts = add_label_filter(list)](const AdminClient& client) {
+            return filter_hosts(client.call("GET", "/v1/hosts"));
+        },
+        print_hosts);
+    add_label_command(parent, "label", "host");
     add_grant_command(parent, "grant", "Let a host use volumes, or read snapshots");
     add_grant_command(parent, "revoke", "Withdraw a host's access to volumes");
     add_set_command(parent);

@@ -53,12 +53,18 @@ int main(int argc, char** argv) {
     CLI::App app("A block storage array of two controllers, groups of seven drives and an object store.", "vdarray");
     app.set_version_flag("--version", "vdarray " VDARRAY_VERSION);
     app.require_subcommand(1);
-    app.failure_message(describe_usage_error);
+    // A usage error can precede the parsing of --json.
+    const bool is_json = std::find(argv, argv + argc, std::string_view("--json")) != argv + argc;
+    app.failure_message([is_json](const CLI::App* command, const CLI::Error& error) {
+        return is_json ? format_error(absl::InvalidArgumentError(error.what()), true)
+                       : describe_usage_error(command, error);
+    });
     add_status_command(app);
     add_events_command(app);
     add_volume_command(app);
     add_snapshot_command(app);
     add_host_command(app);
+    add_apply_command(app);
     add_token_command(app);
     add_cluster_command(app);
     add_array_command(app);

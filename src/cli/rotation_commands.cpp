@@ -6,6 +6,7 @@
 
 #include "cli/api_command.h"
 #include "cli/output.h"
+#include "common/error_code.h"
 #include "common/units.h"
 #include "local/wait.h"
 
@@ -88,9 +89,9 @@ Result<Json> rotate_secret(const AdminClient& client) {
                           secrets->front().node_name, secret.node_name);
     }
     if (!is_changed) {
-        return make_error(
+        return mark_already_applied(make_error(
             StatusCode::kFailedPrecondition,
-            "every node already uses the secret in its array.secret_file; install a new one on every node first");
+            "every node already uses the secret in its array.secret_file; install a new one on every node first"));
     }
     for (const LoadedSecret& secret : *secrets) {
         const Result<Json> reply = client.call_node(secret.url, "POST", "/v1/node/retire-secrets",

@@ -3,6 +3,7 @@
 
 #include "catalog/catalog.h"
 #include "cli/api_command.h"
+#include "cli/label_options.h"
 #include "cli/output.h"
 #include "common/names.h"
 #include "common/units.h"
@@ -39,10 +40,12 @@ std::function<Json()> add_name_and_volumes(CLI::App& command, const std::string&
     const auto has_all_volumes = add_flag(command, "--all", "Every volume that exists when the snapshot is taken");
     const auto volume_group = add_volume_group_option(command, "Every volume that this volume group then has");
     const auto set_lock = add_seconds_option(command, "--lock", "lock_seconds", kLockDescription);
+    const auto set_labels = add_label_option(command);
     return [=] {
         Json body = {
             {"name", *name}, {"volumes", *volumes}, {"group", *volume_group}, {"has_all_volumes", *has_all_volumes}};
         set_lock(body);
+        set_labels(body);
         return body;
     };
 }
@@ -92,7 +95,9 @@ void add_list_command(CLI::App& parent) {
         }
         return volumes->empty() ? client.call("GET", "/v1/snapshots") : fetch_volume_snapshots(client, *volumes);
     };
-    set_api_request(command, request, print_snapshots);
+    const auto filter_snapshots = add_label_filter(command);
+    set_api_request(
+        command, [=](const AdminClient& client) { return filter_snapshots(request(client)); }, print_snapshots);
 }
 
 // Turns `NAME VOLUME...` into VOLUME@NAME. The results need no percent-encoding.
@@ -201,6 +206,8 @@ void add_snapshot_command(CLI::App& app) {
     add_list_command(parent);
     add_delete_command(parent);
     add_lock_command(parent);
+    add_label_command(parent, "label", "snapshot");
+    add_label_command(parent, "label-schedule", "schedule");
     add_schedule_command(parent);
     set_api_request(
         *parent.add_subcommand("schedules", "List the schedules"),

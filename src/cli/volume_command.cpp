@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/api_command.h"
+#include "cli/label_options.h"
 #include "cli/output.h"
 #include "common/units.h"
 
@@ -63,9 +64,12 @@ void add_create_command(CLI::App& parent) {
     command.get_option("--size")->transform([size_text](const std::string& text) { return *size_text = text; });
     const auto volume_group = add_value<std::string>(command, "--group", "GROUP",
                                                      "Volumes of one volume group share a shard and a write order");
+    const auto set_labels = add_label_option(command);
     const auto request = [=](const AdminClient& client) -> Result<Json> {
         RETURN_IF_ERROR(check_names_are_not_units(*names, *size_text));
-        return client.call("POST", "/v1/volumes", {{"names", *names}, {"size_bytes", *size}, {"group", *volume_group}});
+        Json body = {{"names", *names}, {"size_bytes", *size}, {"group", *volume_group}};
+        set_labels(body);
+        return client.call("POST", "/v1/volumes", body);
     };
     set_api_request(command, request, print_volumes);
 }
@@ -129,10 +133,12 @@ void print_deleted_volumes(const Json& volumes) {
 void add_list_command(CLI::App& parent) {
     CLI::App& command = *parent.add_subcommand("list", "List the volumes");
     const auto is_deleted = add_flag(command, "--deleted", "List those that `volume undelete` can restore");
+    const auto filter_volumes = add_label_filter(command);
+    command.get_option("--label")->excludes("--deleted");
     set_api_request(
         command,
         [=](const AdminClient& client) {
-            return client.call("GET", *is_deleted ? "/v1/deleted-volumes" : "/v1/volumes");
+            return filter_volumes(client.call("GET", *is_deleted ? "/v1/deleted-volumes" : "/v1/volumes"));
         },
         [=](const Json& volumes) { *is_deleted ? print_deleted_volumes(volumes) : print_volumes(volumes); });
 }
@@ -158,8 +164,10 @@ void add_clone_command(CLI::App& parent) {
     const auto volume_group = add_volume_group_option(command, "Clone every volume of this volume group");
     const auto quota = add_optional_size(command, "--quota", "The space that the new volume or volume group may use");
     command.footer("With --group, the arguments are NAME NEW_GROUP, and each clone is named NEW_GROUP-VOLUME.");
+    const auto set_labels = add_label_option(command);
     const auto request = [=](const AdminClient& client) {
         Json body = {{"snapshot", *snapshot}, {"name", *name}};
+        set_labels(body);
         if (*quota) body["quota_bytes"] = **quota;
         return volume_group->empty() ? client.call("POST", "/v1/clones", body)
                                      : call_resource(client, "POST", "volume-group", *volume_group, "/clone", body);
@@ -221,9 +229,9 @@ void add_delete_command(CLI::App& parent) {
     });
 }
 
-std::shared_ptr<std::optional<uint32_t>> add_id_option(CLI::App& command) {
-    auto id = add_value<std::optional<uint32_t>>(
-        command, "--id", "ID", "From `volume list --deleted`. Default: the last one deleted under that name");
+std::shared_ptr<std::optional<uint32_t>> add_id_option(CLI::App& command, const std::string& default_text) {
+    auto id =
+        add_value<std::optional<uint32_t>>(command, "--id", "ID", "From `volume list --deleted`. " + default_text);
     command.get_option("--id")->check(make_non_empty_check());
     return id;
 }
@@ -232,7 +240,7 @@ void add_undelete_command(CLI::App& parent) {
     CLI::App& command = *parent.add_subcommand("undelete", "Restore a deleted volume, with its snapshots and grants");
     const auto name = add_value<std::string>(command, "name", "NAME", "Name of the deleted volume");
     const auto new_name = add_value<std::optional<std::string>>(command, "--as", "NEW_NAME", "Another name for it");
-    const auto id = add_id_option(command);
+    const auto id = add_id_option(command, "Default: the last one deleted under that name");
     const auto request = [=](const AdminClient& client) {
         Json body = {{"name", new_name->value_or(*name)}};
         if (*id) body["id"] = **id;
@@ -249,7 +257,7 @@ void add_undelete_command(CLI::App& parent) {
 void add_purge_command(CLI::App& parent) {
     CLI::App& command = *parent.add_subcommand("purge", "Free the space of a deleted volume. This cannot be undone");
     const auto name = add_value<std::string>(command, "name", "NAME", "Name of the deleted volume");
-    const auto id = add_id_option(command);
+    const auto id = add_id_option(command, "Needed if several have that name");
     const auto request = [=](const AdminClient& client) {
         return call_resource(client, "DELETE", "deleted-volume", *name, *id ? fmt::format("?id={}", **id) : "");
     };
@@ -269,8 +277,10 @@ void add_volume_command(CLI::App& app) {
     add_volume_show_command(parent);
     add_resize_command(parent);
     add_limit_command(parent);
+    add_label_command(parent, "label", "volume");
     add_rename_command(parent);
     add_clone_command(parent);
+    add_volume_export_command(parent);
     add_rollback_command(parent);
     add_delete_command(parent);
     add_undelete_command(parent);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/api_command.h"
+#include "cli/label_options.h"
 #include "cli/traffic_output.h"
 #include "common/units.h"
 
@@ -34,6 +35,8 @@ void print_paths(const Json& paths) {
 void print_volume_details(const Json& volume) {
     Table table = {
         {"Volume", fmt::format("{} (id {})", format_cell(volume.at("name")), format_cell(volume.at("id")))},
+        {"WWID", format_cell(volume.at("wwid"))},
+        {"Labels", format_labels(volume.at("labels"))},
         {"Size", format_size(volume.at("size_bytes"))},
         {"Space",
          fmt::format("{} allocated and {} stored, as of the last flush", format_size_cell(volume.at("allocated_bytes")),

@@ -75,7 +75,7 @@ Status extract_nodes(toml::table& document, std::string_view name, std::vector<N
     return {};
 }
 
-Status read_document(std::string_view text, Config& config) {
+Status read_document(std::string_view text, NodeTables node_tables, Config& config) {
     toml::table document;
     try {
         document = toml::parse(text);
@@ -88,7 +88,11 @@ Status read_document(std::string_view text, Config& config) {
     RETURN_IF_ERROR(extract_nodes(document, "drives", config.drives));
     RETURN_IF_ERROR(extract_nodes(document, "spares", config.spares));
     RETURN_IF_ERROR(read_table(document, "", bind_keys(config)));
-    return validate_config(config);
+    if (node_tables == NodeTables::kRequired || !config.controllers.empty() || !config.drives.empty())
+        return validate_config(config);
+    RETURN_IF_ERROR(validate_object_store(config.object_store));
+    const std::optional<Config::ObjectStore> source = config.get_source_object_store();
+    return source ? validate_object_store(*source) : Status();
 }
 
 template <typename Settings>
@@ -112,17 +116,17 @@ std::string format_changed_keys(Settings& settings) {
 
 }  // namespace
 
-Result<Config> parse_config(std::string_view text, const std::string& source_name) {
+Result<Config> parse_config(std::string_view text, const std::string& source_name, NodeTables node_tables) {
     Config config;
-    const Status status = read_document(text, config);
+    const Status status = read_document(text, node_tables, config);
     if (status.ok()) return config;
     return make_error(status.code(), "{}: {}", source_name, get_message(status));
 }
 
-Result<Config> load_config_file(const std::filesystem::path& path) {
+Result<Config> load_config_file(const std::filesystem::path& path, NodeTables node_tables) {
     const Result<std::string> text = read_whole_file(path);
     RETURN_IF_ERROR(text.status());
-    return parse_config(*text, path);
+    return parse_config(*text, path, node_tables);
 }
 
 std::string format_config(Config config) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "common/config_text_checks.h"
 #include "common/names.h"
 #include "common/thread_layout.h"
 #include "common/units.h"
@@ -162,6 +163,7 @@ Status validate_config(const Config& config) {
                             "store.segment_width is {}; it must be {} or {}", width, kNarrowSegmentWidth,
                             kWideSegmentWidth));
     RETURN_IF_ERROR(validate_nodes(config));
+    RETURN_IF_ERROR(validate_paths_and_hosts(config));
     RETURN_IF_ERROR(validate_log_size(config));
     const std::string& slow_drive = config.injection.slow_drive;
     RETURN_IF_ERROR(require(slow_drive.empty() || std::ranges::count(config.drives, slow_drive, &NodeConfig::name) > 0,

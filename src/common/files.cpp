@@ -11,16 +11,12 @@
 
 namespace vdarray {
 
-namespace {
-
 Status sync_directory(const std::filesystem::path& directory) {
     const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (descriptor < 0) return make_system_error(errno, "cannot open {}", directory.string());
     const absl::Cleanup closer = [descriptor] { close(descriptor); };
     return fsync(descriptor) == 0 ? Status() : make_system_error(errno, "cannot sync {}", directory.string());
 }
-
-}  // namespace
 
 Status create_private_directory(const std::filesystem::path& directory) {
     std::error_code error;

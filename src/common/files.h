@@ -14,6 +14,8 @@ constexpr const char* kNonBreakingSpace = "\u00A0";
 // Creates `directory` with mode 0700, and its parents, if it is missing.
 Status create_private_directory(const std::filesystem::path& directory);
 
+Status sync_directory(const std::filesystem::path& directory);
+
 Result<std::string> read_whole_file(const std::filesystem::path& path);
 // Returns the content of a UTF-8 file without its byte order mark.
 Result<std::string> read_text_file(const std::filesystem::path& path);

@@ -31,8 +31,9 @@ Result<T> run_with_runtime(const Config& config, absl::FunctionRef<Task<Result<T
         start_operation({reactor, reactor.get_network(), **object_store, random, metrics, source->get()}));
 }
 
-Result<Config> load_config_and_enter_directory(const std::filesystem::path& path) {
-    Result<Config> config = load_config_file(path);
+Result<Config> load_config_and_enter_directory(const std::filesystem::path& path,
+                                               NodeTables node_tables = NodeTables::kRequired) {
+    Result<Config> config = load_config_file(path, node_tables);
     if (config.ok()) std::filesystem::current_path(std::filesystem::absolute(path).parent_path());
     return config;
 }
@@ -72,6 +73,11 @@ Task<Result<bool>> await_completion(Task<> task) {
     co_return true;
 }
 
+Task<Result<Unit>> convert_to_result(Task<Status> task) {
+    CO_RETURN_IF_ERROR(co_await std::move(task));
+    co_return Unit{};
+}
+
 Result<Config> load_encryption_keys(Result<Config> config) {
     if (!config.ok() || config->encryption.key_file.empty()) return config;
     const Result<KeyList> keys = read_key_file(config->encryption.key_file);
@@ -93,6 +99,15 @@ Result<Config> load_node_config(const std::filesystem::path& path) {
 
 Result<Config> load_controller_config(const std::filesystem::path& path) {
     return load_encryption_keys(load_node_config(path));
+}
+
+Result<Config> load_bucket_config(const std::filesystem::path& path) {
+    return load_encryption_keys(load_config_and_enter_directory(path, NodeTables::kOptional));
+}
+
+Status run_bucket_task(const Config& config, const std::function<Task<Status>(Runtime)>& start_task) {
+    return run_with_runtime<Unit>(config, [&](Runtime runtime) { return convert_to_result(start_task(runtime)); })
+        .status();
 }
 
 void run_announce_refusal(const Config& config, size_t drive, const Status& cause) {

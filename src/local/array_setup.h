@@ -11,7 +11,11 @@ namespace vdarray {
 Result<Config> load_node_config(const std::filesystem::path& path);
 // Also loads the encryption keys.
 Result<Config> load_controller_config(const std::filesystem::path& path);
+// Loads the encryption keys, and no secret. A file without nodes needs only the settings of the buckets.
+Result<Config> load_bucket_config(const std::filesystem::path& path);
 
+// Runs a task to its end on the calling thread, with its own clients of the buckets.
+Status run_bucket_task(const Config& config, const std::function<Task<Status>(Runtime)>& start_task);
 // Tells the controllers why the drive refuses to start.
 void run_announce_refusal(const Config& config, size_t drive, const Status& cause);
 Result<ArrayId> run_create_array(const Config& config);

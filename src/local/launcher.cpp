@@ -6,6 +6,7 @@
 
 #include "admin/endpoints.h"
 #include "common/config_file.h"
+#include "common/error_code.h"
 #include "common/files.h"
 #include "common/units.h"
 #include "drive/slots/strip_file_import.h"
@@ -177,10 +178,11 @@ Status wait_for_service(const ClusterPlan& plan) {
     const AdminClient client(*endpoints);
     Status service;
     Status processes;
+    const auto is_refused = [&] { return absl::IsFailedPrecondition(service) || absl::IsUnauthenticated(service); };
     const auto is_finished = [&](bool is_degraded_accepted) {
         for (const ClusterNode& node : plan.cluster.nodes) processes.Update(check_is_running(plan, node));
         service = check_service(plan, client, is_degraded_accepted);
-        return service.ok() || absl::IsFailedPrecondition(service) || !processes.ok();
+        return service.ok() || is_refused() || !processes.ok();
     };
     if (!wait_until([&] { return is_finished(true); }, kServiceTimeout, 25ms)) {
         return make_error(
@@ -190,7 +192,7 @@ Status wait_for_service(const ClusterPlan& plan) {
     }
     // Shard owners and drive membership settle moments later. A long refill is not waited for.
     wait_until([&] { return is_finished(false); }, kHealthTimeout, 25ms);
-    return absl::IsFailedPrecondition(service) ? service : processes;
+    return is_refused() ? service : processes;
 }
 
 Result<ClusterNode*> find_node(ClusterFile& cluster, const std::string& name) {
@@ -260,9 +262,11 @@ Status start_cluster_node(const fs::path& directory, const std::string& name, bo
     const Result<ClusterNode*> node = find_node(plan->cluster, name);
     RETURN_IF_ERROR(node.status());
     if (is_process_running((*node)->process)) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "{0} is running as process {1}; stop it with `vdarray cluster stop-node {0}` first", name,
-                          (*node)->process.pid);
+        const Status error =
+            make_error(StatusCode::kFailedPrecondition,
+                       "{0} is running as process {1}; stop it with `vdarray cluster stop-node {0}` first", name,
+                       (*node)->process.pid);
+        return is_wiped ? error : mark_already_applied(error);
     }
     RETURN_IF_ERROR(check_ports_are_free(plan->list_node_ports(**node)));
     if (is_wiped) RETURN_IF_ERROR(wipe_node(**node));

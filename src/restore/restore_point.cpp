@@ -2,10 +2,12 @@
 
 #include <ranges>
 
+#include "catalog/catalog_edits.h"
 #include "io/async.h"
 #include "log/restore_point_manifests.h"
 #include "restore/catalog_reconciliation.h"
 #include "restore/shard_inspection.h"
+#include "restore/shard_root_reader.h"
 #include "restore/strip_placement.h"
 #include "restore/timeline_graph.h"
 
@@ -29,6 +31,11 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
         undelete_kept_snapshots(*catalog, state.hold_id);
     }
     if (catalog->topology.drives.empty()) {
+        if (config.drives.empty()) {
+            co_return make_error(StatusCode::kFailedPrecondition,
+                                 "array {:016x} is of release 0.1, so the configuration file must list its nodes",
+                                 array_id);
+        }
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array_id, config.get_drive_group_count()));
         catalog->topology =
             make_initial_topology(config, catalog->shard_count, config.get_drive_group_count(), get_shard_drive_group);
@@ -53,13 +60,23 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
     co_return point;
 }
 
+Task<Result<InspectedShard>> read_root_only(const InspectionContext& context, ShardId shard) {
+    Result<SelectedRoot> selected = co_await read_selected_root(context.bucket, context.selected, shard);
+    if (absl::IsNotFound(selected.status()) || absl::IsDataLoss(selected.status()))
+        co_return InspectedShard{.is_root_lost = true};
+    CO_RETURN_IF_ERROR(selected.status());
+    co_return InspectedShard{.root = std::move(selected->root)};
+}
+
 Task<Result<std::vector<InspectedShard>>> inspect_shards(InspectionContext context) {
+    const std::set<ShardId> volume_shards = list_volume_shards(context.point.catalog, {context.options.volume_name});
     const size_t shard_count = context.point.catalog.shard_count;
     std::vector<InspectedShard> shards;
     for (size_t shard = 0; shard < shard_count;) {
         std::vector<Task<Result<InspectedShard>>> inspections;
         for (; shard < shard_count && inspections.size() < kConcurrentShardCount; ++shard) {
-            inspections.push_back(inspect_shard(context, shard));
+            const bool is_needed = context.options.volume_name.empty() || volume_shards.contains(shard);
+            inspections.push_back(is_needed ? inspect_shard(context, shard) : read_root_only(context, shard));
         }
         for (Result<InspectedShard>& result : co_await await_all(std::move(inspections))) {
             CO_RETURN_IF_ERROR(result.status());

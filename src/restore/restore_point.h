@@ -59,6 +59,7 @@ struct InspectionOptions {
     bool finds_degraded_volumes = false;  // Reads the block map of each shard that lacks any strip.
     bool reads_data = false;              // Verifies the checksum of every strip, besides its existence and size.
     bool extends_volumes = false;         // See InspectedShard::extended_sizes.
+    std::string volume_name;  // If not empty, only the roots are read of the shards without a volume of this name.
 };
 
 // Fails before it reads a shard unless `config` has the array's key.

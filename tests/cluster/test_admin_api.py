@@ -64,6 +64,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
         "startMaintenance": {"duration_seconds": 60},
         "changeVolume": {"iops_limit": 10},
+        "applyState": {"volumes": [{"name": "applied", "size_bytes": MIB}]},
         "changeHost": {"multi_conn": True},
         "clearNbdSessions": {"client": "example"},
         "grantVolumes": {"volumes": ["example"]},

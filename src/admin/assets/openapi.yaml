@@ -26,6 +26,7 @@ paths:
     get:
       operationId: listVolumes
       summary: List the volumes.
+      parameters: [{$ref: "#/components/parameters/Label"}]
       responses: &volumes_responses
         "200":
           description: The volumes, in order of creation.
@@ -45,6 +46,7 @@ paths:
                 names: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Name"}}
                 size_bytes: {type: integer, minimum: 4096, description: Rounded up to a multiple of 512.}
                 group: {type: string, description: Volumes of one volume group share a shard.}
+                labels: {$ref: "#/components/schemas/Labels"}
       responses: *volumes_responses
   /v1/volumes/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
@@ -102,12 +104,18 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/deleted-volumes/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getDeletedVolume
+      summary: The last volume that was deleted under this name.
+      responses:
+        "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/DeletedVolume"}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: purgeVolume
       summary: Free the space of a deleted volume and its snapshots.
       parameters:
         - {name: Base-Catalog-Version, in: header, description: Required without id., schema: {type: integer}}
-        - {name: id, in: query, description: "Default: the last one of that name.", schema: {type: integer}}
+        - {name: id, in: query, description: "Required if several have that name.", schema: {type: integer}}
       responses: *empty_responses
   /v1/deleted-volumes/{name}/undelete:
     parameters: [{$ref: "#/components/parameters/Name"}]
@@ -136,6 +144,7 @@ paths:
       parameters:
         - {name: volume, in: query, description: "Only those of these volumes, separated by commas.", schema: {type: string}}
         - {name: group, in: query, description: Only those of this volume group., schema: {type: string}}
+        - {$ref: "#/components/parameters/Label"}
       responses: &snapshots_responses
         "200":
           description: One entry for each volume of each snapshot, oldest first.
@@ -156,6 +165,7 @@ paths:
                 volumes: {type: array, items: {$ref: "#/components/schemas/Name"}}
                 group: {type: string, description: "A volume group, in place of volumes."}
                 has_all_volumes: {type: boolean, description: In place of volumes.}
+                labels: {$ref: "#/components/schemas/Labels"}
                 lock_seconds: &lock_seconds
                   type: integer
                   minimum: 1
@@ -168,6 +178,10 @@ paths:
         required: true
         description: VOLUME@SNAPSHOT, or SNAPSHOT for all of its volumes if no other snapshot has that name.
         schema: {type: string}
+    get:
+      operationId: getSnapshot
+      summary: One member, or the members of every snapshot of this name.
+      responses: *snapshots_responses
     delete:
       operationId: deleteSnapshot
       summary: Delete a snapshot. Its clones remain.
@@ -226,6 +240,7 @@ paths:
                 snapshot: {type: string, description: VOLUME@SNAPSHOT.}
                 name: {$ref: "#/components/schemas/Name"}
                 quota_bytes: *quota
+                labels: {$ref: "#/components/schemas/Labels"}
       responses: *volume_responses
   /v1/rollbacks:
     post:
@@ -267,6 +282,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/volume-groups/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getVolumeGroup
+      summary: One volume group.
+      responses:
+        "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/VolumeGroup"}}}}
+        default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: changeVolumeGroup
       parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
@@ -296,6 +317,7 @@ paths:
               properties:
                 snapshot: {$ref: "#/components/schemas/Name"}
                 name: {$ref: "#/components/schemas/Name", description: The new volume group. Each clone is NAME-VOLUME.}
+                labels: {$ref: "#/components/schemas/Labels"}
                 quota_bytes: *quota
       responses: *volumes_responses
   /v1/volume-groups/{name}/rollback:
@@ -339,6 +361,7 @@ paths:
                 group: {type: string, description: "A volume group, in place of volumes. Includes later members."}
                 lock_seconds: *lock_seconds
                 may_replace: {type: boolean}
+                labels: {$ref: "#/components/schemas/Labels"}
                 interval_seconds: {type: integer, minimum: 1}
                 keep_count: {type: integer, minimum: 1}
       responses:
@@ -346,6 +369,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/schedules/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getSchedule
+      summary: One schedule.
+      responses:
+        "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeSchedule
       summary: Remove a schedule. Its snapshots remain.
@@ -371,6 +400,12 @@ paths:
       responses: *hold_responses
   /v1/holds/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getHold
+      summary: The newest hold of this name.
+      responses:
+        "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/Holds/items"}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: releaseHold
       parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
@@ -380,6 +415,7 @@ paths:
     get:
       operationId: listHosts
       summary: List the hosts.
+      parameters: [{$ref: "#/components/parameters/Label"}]
       responses:
         "200":
           description: The hosts, in order of name.
@@ -399,6 +435,7 @@ paths:
                 name: {$ref: "#/components/schemas/Name"}
                 nqn: {type: string, maxLength: 223}
                 addresses: {type: array, maxItems: 16, items: {type: string}}
+                labels: {$ref: "#/components/schemas/Labels"}
                 multi_conn: {$ref: "#/components/schemas/MultiConn"}
       responses: &host_responses
         "200": {description: The host., content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
@@ -437,6 +474,97 @@ paths:
       summary: Withdraw a host's access to volumes.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
+  /v1/volumes/{name}/contents:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getVolumeContents
+      summary: Whether the volume has data. Asks the owner of its shard, and gives 503 if the answer is unknown.
+      responses:
+        "200":
+          description: The answer, which counts every write that was acknowledged before the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  id: {type: integer}
+                  wwid: {type: string}
+                  is_blank: {type: boolean, description: "Every byte reads as zero, and no block is lost."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/labels:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    patch:
+      operationId: labelVolume
+      <<: &label_operation
+        summary: Set labels, or remove those whose value is null. Other labels remain.
+        parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+        requestBody:
+          required: true
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {labels: {type: object, additionalProperties: {type: [string, "null"]}}}
+        responses:
+          "200":
+            description: All labels of the object.
+            content: {application/json: {schema: {type: object, properties: {labels: {$ref: "#/components/schemas/Labels"}}}}}
+          default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{name}/labels:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    patch: {operationId: labelHost, <<: *label_operation}
+  /v1/snapshots/{name}/labels:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    patch: {operationId: labelSnapshot, <<: *label_operation}
+  /v1/schedules/{name}/labels:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    patch: {operationId: labelSchedule, <<: *label_operation}
+  /v1/apply:
+    post:
+      operationId: applyState
+      summary: Bring the array to a desired state, with all changes or none. An omitted field is left unchanged.
+      description: The message of an error starts with the JSON pointer of its cause, if it has one.
+      parameters:
+        - {$ref: "#/components/parameters/BaseCatalogVersion"}
+        - {$ref: "#/components/parameters/Force"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                volumes:
+                  type: array
+                  items: {type: object, required: [name]}
+                  description: With size_bytes, group, iops_limit, bandwidth_limit, quota_bytes, reserved_bytes and labels.
+                groups: {type: array, items: {type: object, required: [name]}, description: With quota_bytes and reserved_bytes.}
+                hosts:
+                  type: array
+                  items: {type: object, required: [name]}
+                  description: With nqn, addresses, multi_conn, volumes and labels.
+                schedules: {type: array, items: {type: object, required: [name]}, description: "As for addSchedule, without may_replace."}
+                prune: {type: boolean, description: "Remove what a non-empty list of objects, or a present list of grants or labels, omits."}
+                dry_run: {type: boolean}
+      responses:
+        "200":
+          description: The changes that were made, or that a dry run would make.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dry_run: {type: boolean}
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        action: {enum: [create, change, delete, grant, revoke]}
+                        kind: {enum: [volume, group, host, schedule]}
+                        name: {type: string}
+                        details: {type: string, description: For people.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nbd-sessions:
     get:
       operationId: listNbdSessions
@@ -711,6 +839,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getToken
+      summary: One token, without its value.
+      responses:
+        "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: revokeToken
       summary: Make a token invalid.
@@ -745,6 +879,7 @@ components:
     token: {type: http, scheme: bearer, description: "A named token, or the content of admin.token_file."}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Label: {name: label, in: query, description: Only those with this KEY=VALUE., schema: {type: string}}
     Force: {name: force, in: query, description: Proceed although clients are attached., schema: {type: boolean}}
     BaseCatalogVersion:
       name: Base-Catalog-Version
@@ -779,9 +914,21 @@ components:
         404: no such name or path. 409: refused in the current state. 412: Base-Catalog-Version or Base-Status-Id is
         outdated. 413: body over 1 MiB. 428: one of those headers is required. 503: the catalog, or a shard that must
         confirm the change, is unavailable, or the audit log is full.
-      content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, code]
+            properties:
+              error: {type: string, description: For people. Its wording can change.}
+              code:
+                description: Stable. already_applied means that the array is in the requested state.
+                enum: [already_applied, invalid_argument, not_found, already_exists, failed_precondition, resource_exhausted,
+                       aborted, unauthenticated, permission_denied, unavailable, deadline_exceeded, data_loss, unimplemented,
+                       internal]
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Labels: {type: object, maxProperties: 32, additionalProperties: {type: string, maxLength: 255}}
     Latency:
       type: [number, "null"]
       description: Seconds from a request's arrival at the socket to its reply. Null without a request.
@@ -824,6 +971,8 @@ components:
         reserved_bytes: *reservation
         owner: {type: [string, "null"], description: The controller that owns its shard. Null during takeover.}
         id: {type: integer, description: Never reused.}
+        wwid: {type: string, description: "As in /sys/block/*/wwid. The device is /dev/disk/by-id/nvme-WWID."}
+        labels: {$ref: "#/components/schemas/Labels"}
         shard: {type: integer}
         group: {type: string}
         iops_limit: {type: integer, description: "Requests per second and controller. 0: no limit."}
@@ -941,6 +1090,8 @@ components:
         lock_end_time: {type: [string, "null"], format: date-time, description: Null unless it is locked.}
         is_scheduled: {type: boolean}
         namespace_id: {type: [integer, "null"], description: Its NVMe namespace. Null unless a host was granted it.}
+        wwid: {type: [string, "null"], description: Likewise.}
+        labels: {$ref: "#/components/schemas/Labels"}
         is_attached: {type: boolean}
     Schedule:
       type: object
@@ -953,6 +1104,7 @@ components:
         keep_count: {type: integer}
         lock_seconds: {type: integer}
         next_time: {type: string, format: date-time}
+        labels: {$ref: "#/components/schemas/Labels"}
         is_at_limit: {type: boolean, description: The array has too many snapshots for its next one.}
     Holds:
       type: array
@@ -971,6 +1123,7 @@ components:
         addresses: {type: array, items: {type: string}}
         multi_conn: {$ref: "#/components/schemas/MultiConn"}
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
+        labels: {$ref: "#/components/schemas/Labels"}
         deleted_volumes: {type: array, items: {type: string}, description: An undelete restores these grants.}
         connect_commands: {type: array, items: {type: string}, description: Empty without an NQN.}
     MultiConn:

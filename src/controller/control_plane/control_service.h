@@ -33,6 +33,9 @@ public:
     Task<ArrayStatus> get_status();
     const CatalogSnapshot& get_cached_catalog() const { return components_.catalog.get_snapshot(); }
     Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version);
+    auto is_volume_blank(Volume volume, uint64_t catalog_version) const {
+        return components_.workers.is_volume_blank(std::move(volume), catalog_version);
+    }
     auto get_snapshot_usage(ShardId shard) const { return components_.workers.get_snapshot_usage(shard); }
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) {
         return components_.registry.expand_array(std::move(drives));

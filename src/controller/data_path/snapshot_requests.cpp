@@ -8,6 +8,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kAllocationTimeout = 10s;  // Allows for a takeover.
 constexpr Duration kPreparationRetryDelay = 5ms;
 
 Future<IoResult> submit_request(VolumeService& service, IoRequest request) {
@@ -63,6 +64,30 @@ Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& ser
         submit_request(service, {.operation = IoOperation::kGetSnapshotUsage, .shard = shard}), kReplyTimeout);
     if (!result) co_return make_error(StatusCode::kUnavailable, "shard {} does not answer", shard);
     co_return decode<std::vector<SnapshotUsage>>(result->data);
+}
+
+Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version) {
+    for (uint64_t offset = 0; offset < volume.size_bytes;) {
+        const IoRequest request{.operation = IoOperation::kGetAllocation,
+                                .shard = volume.shard,
+                                .volume = volume.id,
+                                .offset = offset,
+                                .length = volume.size_bytes - offset,
+                                .dataset = volume.get_dataset(),
+                                .catalog_version = catalog_version};
+        const std::optional<IoResult> result =
+            co_await await_with_timeout(submit_request(service, request), kAllocationTimeout);
+        if (!result || result->status != IoStatus::kOk) {
+            co_return make_error(StatusCode::kUnavailable,
+                                 "the block map of volume {} cannot be read at offset {}; see `vdarray status`",
+                                 volume.name, offset);
+        }
+        for (const AllocationExtent& extent : result->extents) {
+            if (extent.is_allocated) co_return false;
+            offset += extent.length;
+        }
+    }
+    co_return true;
 }
 
 }  // namespace vdarray

@@ -1,4 +1,4 @@
-// What the control plane asks the owners of shards about snapshots. The requests pass through the routers, so they
+// What the control plane asks the owners of shards about datasets. The requests pass through the routers, so they
 // reach an owner on either controller without a control thread, whose delays would lengthen the barrier.
 #pragma once
 
@@ -18,5 +18,8 @@ Task<Status> run_snapshot_barrier(VolumeService& service, SnapshotBarrier barrie
 
 // Omits the snapshots without exclusive blocks.
 Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& service, ShardId shard);
+
+// True if no block of `volume` has data. A clone has the blocks of its snapshot, and a lost block counts as data.
+Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version);
 
 }  // namespace vdarray

@@ -1,0 +1,245 @@
+#include "export/volume_export.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
+#include "io/async.h"
+#include "restore/restore_point.h"
+#include "store/block_codec.h"
+#include "store/manifest.h"
+
+namespace vdarray {
+namespace {
+
+// The blocks of one window are read in the order of their addresses, so a larger one needs fewer requests.
+constexpr size_t kWindowBlockCount = size_t{4} << 20;
+constexpr int kMaxAttemptCount = 3;
+constexpr size_t kMaxListedNameCount = 20;
+
+Result<Volume> find_exported_volume(const RestorePoint& point, const std::string& name) {
+    const Catalog& catalog = point.catalog;
+    if (const Volume* volume = catalog.find_volume(name)) return *volume;
+    if (std::optional<Volume> snapshot = catalog.find_snapshot(name)) return *std::move(snapshot);
+    if (const auto deleted = get_recoverable_volume(catalog, name, std::nullopt); deleted.ok())
+        return (*deleted)->volume;
+    const std::optional<SnapshotName> parts = SnapshotName::parse(name);
+    const Volume* source = parts ? catalog.find_volume(parts->volume) : nullptr;
+    std::vector<std::string> names;
+    if (source == nullptr) {
+        for (const auto& [volume_name, id] : index_volume_names(catalog)) names.emplace_back(volume_name);
+    } else {
+        for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+            if (snapshot.is_active() && snapshot.find_member(source->id))
+                names.push_back(source->name + '@' + snapshot.name);
+        }
+    }
+    if (names.size() > kMaxListedNameCount) {
+        names.resize(kMaxListedNameCount);
+        names.emplace_back("...");
+    }
+    if (names.empty()) names.emplace_back("none");
+    return make_error(StatusCode::kNotFound, "the restore point of array {:016x} has no {} {:?}; it has {}",
+                      catalog.array_id, source == nullptr ? "volume" : "snapshot",
+                      parts && source == nullptr ? parts->volume : name, fmt::join(names, ", "));
+}
+
+class VolumeExport {
+public:
+    VolumeExport(const BucketTaskRunner& run_task, const Config& config, const ExportOptions& options, ImageFile& file)
+        : run_task_(run_task), config_(config), options_(options), file_(file) {}
+
+    const ExportReport& get_report() const { return report_; }
+
+    // A running array deletes the objects of a restore point once it has a later one.
+    Task<Status> export_newest_point(Runtime runtime) {
+        Result<RestorePoint> point = co_await inspect_point(runtime);
+        CO_RETURN_IF_ERROR(point.status());
+        for (int attempt_count = 1;; ++attempt_count) {
+            const Status status = co_await export_point(runtime, *point);
+            if (!absl::IsDataLoss(status)) co_return status;
+            Result<RestorePoint> later_point = co_await inspect_point(runtime);
+            if (!later_point.ok() || later_point->shards.at(shard_).root.checkpoint.state ==
+                                         point->shards.at(shard_).root.checkpoint.state) {
+                co_return make_error(StatusCode::kDataLoss,
+                                     "{} cannot be exported: {}; put the objects back, or select another restore point "
+                                     "with --hold or --newest-complete",
+                                     options_.name, get_message(status));
+            }
+            if (attempt_count == kMaxAttemptCount) {
+                co_return make_error(StatusCode::kAborted,
+                                     "array {:016x} is running, and replaced its restore point while it was read; run "
+                                     "`vdarray array hold NAME`, and add --hold NAME",
+                                     point->catalog.array_id);
+            }
+            spdlog::warn("the array has replaced the restore point, so the export starts again");
+            point = std::move(later_point);
+        }
+    }
+
+private:
+    Task<Result<RestorePoint>> inspect_point(Runtime runtime) {
+        const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, options_.selection);
+        CO_RETURN_IF_ERROR(arrays.status());
+        if (std::ranges::count(*arrays, arrays->front().array_id, &ArraySummary::array_id) != std::ssize(*arrays)) {
+            co_return make_error(StatusCode::kInvalidArgument,
+                                 "the bucket holds several arrays; choose one with --array-id:\n{}",
+                                 describe_arrays(*arrays));
+        }
+        const ArraySummary& array = *std::ranges::max_element(
+            *arrays, {}, [](const ArraySummary& copy) { return copy.selected.catalog_state.has_value(); });
+        source_.is_in_source_bucket = array.object_store != &runtime.object_store;
+        const std::optional<SnapshotName> parts = SnapshotName::parse(options_.name);
+        co_return co_await inspect_restore_point(
+            runtime, config_, array, {.extends_volumes = true, .volume_name = parts ? parts->volume : options_.name});
+    }
+
+    void set_source(const RestorePoint& point, const Volume& volume) {
+        const Catalog& catalog = point.catalog;
+        const InspectedShard& shard = point.shards.at(volume.shard);
+        shard_ = volume.shard;
+        source_.address = {catalog.array_id, volume.shard, catalog.topology.original_drive_group_count,
+                           point.catalog_root.lineage};
+        source_.drive_count = catalog.topology.drives.size();
+        source_.ancestor_ids.assign(shard.array_ids.begin(), shard.array_ids.end());
+        std::erase(source_.ancestor_ids, catalog.array_id);
+        source_.keys.set_keys(point.data_keys, /*active_number=*/0,
+                              catalog.encryption.plaintext_stage == PlaintextStage::kInSegments);
+        report_ = {.array_id = catalog.array_id,
+                   .bucket = point.bucket,
+                   .hold_name = point.hold ? point.hold->get_qualified_name() : "",
+                   .time_ms = point.instant_ms.value_or(shard.root.checkpoint.restore_point_ms),
+                   .is_deleted = !volume.is_snapshot() && catalog.find_volume(volume.id) == nullptr,
+                   .size_bytes = volume.size_bytes};
+        for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+            if (snapshot.generation == volume.generation) report_.time_ms = snapshot.creation_time_ms;
+        }
+    }
+
+    Task<Status> export_point(Runtime runtime, const RestorePoint& point) {
+        CO_RETURN_IF_ERROR(point.omission);
+        const Result<Volume> volume = find_exported_volume(point, options_.name);
+        CO_RETURN_IF_ERROR(volume.status());
+        set_source(point, *volume);
+        const Root& root = point.shards.at(shard_).root;
+        const VersionFilter filter = *make_version_tree(point.catalog)->make_filter(volume->get_dataset());
+        if (to_number(filter.get_family()) < root.lineage.lost_map_volume_limit)
+            co_return make_error(StatusCode::kDataLoss,
+                                 "objects with the block map of its shard {} are missing or damaged", shard_);
+        CO_RETURN_IF_ERROR(file_.reset_contents(volume->size_bytes));
+        ShardReader reader(runtime, source_);
+        CO_RETURN_IF_ERROR(co_await reader.list_ancestor_strips());
+        const Result<RunList> runs = co_await load_runs(reader.chunks, root);
+        CO_RETURN_IF_ERROR(runs.status());
+        co_return co_await copy_dataset(reader, *runs, filter);
+    }
+
+    static Task<Result<RunList>> load_runs(const ChunkReader& reader, const Root& root) {
+        const Result<ManifestState> state = decode_manifest_state(root.checkpoint.state);
+        CO_RETURN_IF_ERROR(state.status());
+        std::vector<Task<Result<RunPointer>>> loads;
+        loads.reserve(state->runs.size());
+        for (const RunReference& reference : state->runs) loads.push_back(load_run(reader, reference));
+        RunList runs;
+        for (const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
+            CO_RETURN_IF_ERROR(run.status());
+            runs.push_back(*run);
+        }
+        co_return runs;
+    }
+
+    Task<Status> copy_dataset(ShardReader& reader, const RunList& runs, const VersionFilter& filter) {
+        RunMerger merger(reader.chunks, runs);
+        merger.set_key_range({make_block_key(filter.get_family(), 0),
+                              make_block_key(filter.get_family(), round_up(report_.size_bytes, kBlockSize))});
+        std::vector<ChunkIdentity> window;
+        double start_fraction = 0;
+        while (!merger.is_finished()) {
+            const Result<EntryList> entries = co_await merger.read_next_entries();
+            CO_RETURN_IF_ERROR(entries.status());
+            std::vector<EntryStack> incomplete_stacks;
+            visit_stacks(*entries, [&](EntryStack stack) {
+                const auto entry =
+                    std::ranges::find_if(stack, [&](const MapEntry& next) { return filter.is_visible(next.version); });
+                if (entry == stack.end() || entry->is_tombstone()) return;
+                report_.data_bytes += kBlockSize;
+                entry->is_incomplete() ? incomplete_stacks.push_back(stack)
+                                       : window.push_back(make_identity(merger, entry->location, entry->keys.begin));
+            });
+            for (const EntryStack stack : incomplete_stacks)
+                CO_RETURN_IF_ERROR(co_await copy_incomplete_block(reader, merger, filter, stack));
+            if (window.size() < kWindowBlockCount && !merger.is_finished()) continue;
+            const double end_fraction =
+                merger.is_finished() ? 1
+                                     : static_cast<double>(get_block_offset(window.back().key)) / report_.size_bytes;
+            CO_RETURN_IF_ERROR(co_await copy_window(window, std::exchange(start_fraction, end_fraction), end_fraction));
+            window.clear();
+        }
+        co_return Status();
+    }
+
+    static ChunkIdentity make_identity(const RunMerger& merger, const ChunkLocation& location, BlockKey key) {
+        return {
+            {merger.get_segments()[location.segment_index].id, location.strip_index, location.offset, location.length},
+            key};
+    }
+
+    // See IncompleteBlock.
+    Task<Status> copy_incomplete_block(ShardReader& reader, const RunMerger& merger, const VersionFilter& filter,
+                                       EntryStack stack) {
+        const BlockKey key = stack.front().keys.begin;
+        BlockImage block;
+        for (const MapEntry& entry : stack) {
+            if (!filter.is_visible(entry.version)) continue;
+            if (entry.is_tombstone()) break;
+            IncompleteBlock sources = entry.is_incomplete() ? merger.get_incomplete_block(entry) : IncompleteBlock();
+            sources.older_chunks.insert(sources.older_chunks.begin(), entry.location);
+            for (const ChunkLocation& location : sources.older_chunks) {
+                if (block.missing_sectors == 0) break;
+                CO_RETURN_IF_ERROR(co_await fill_from_chunk(reader.chunks, make_identity(merger, location, key),
+                                                            reader.cipher, block));
+            }
+            if (sources.fallback == IncompleteBlock::Fallback::kNone) block.mark_sectors_lost(kAllSectors);
+            if (sources.fallback != IncompleteBlock::Fallback::kOlderEntries) break;
+        }
+        if (block.lost_sectors != 0)
+            co_return make_error(StatusCode::kDataLoss, "the array lost sectors of the block at offset {}",
+                                 get_block_offset(key));
+        co_return has_nonzero_byte(block) ? file_.write_bytes(get_block_offset(key), block.data) : Status();
+    }
+
+    // The fractions are those of the volume's size at which `window` starts and ends.
+    Task<Status> copy_window(std::span<ChunkIdentity> window, double start_fraction, double end_fraction) {
+        const std::vector<ChunkBatch> batches = plan_reads(window);
+        uint64_t total_bytes = 0;
+        for (const ChunkBatch batch : batches) total_bytes += get_request_size(batch);
+        const auto report_progress = [&](uint64_t read_bytes) {
+            const double done_fraction = total_bytes == 0 ? 1 : static_cast<double>(read_bytes) / total_bytes;
+            options_.on_progress(std::lerp(start_fraction, end_fraction, done_fraction),
+                                 report_.read_bytes + read_bytes);
+        };
+        CO_RETURN_IF_ERROR(co_await copy_blocks(run_task_, source_, batches, file_, report_progress));
+        report_.read_bytes += total_bytes;
+        report_.request_count += batches.size();
+        co_return Status();
+    }
+
+    const BucketTaskRunner& run_task_;
+    const Config& config_;
+    const ExportOptions& options_;
+    ImageFile& file_;
+    ShardId shard_ = 0;
+    ShardSource source_;
+    ExportReport report_;
+};
+
+}  // namespace
+
+Result<ExportReport> export_volume(const BucketTaskRunner& run_task, const Config& config, const ExportOptions& options,
+                                   ImageFile& file) {
+    VolumeExport volume_export(run_task, config, options, file);
+    RETURN_IF_ERROR(run_task(std::bind_front(&VolumeExport::export_newest_point, &volume_export)));
+    return volume_export.get_report();
+}
+
+}  // namespace vdarray
