@@ -20,6 +20,7 @@
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
 #include "admin/request_fence.h"
+#include "admin/reservation_api.h"
 #include "admin/rotation_api.h"
 #include "admin/session_commands.h"
 #include "admin/snapshot_api.h"
@@ -412,6 +413,7 @@ void add_controller_routes(HttpServer& server, const Config& config, ControllerI
     add_volume_routes(server, config, controller);
     add_volume_group_routes(server, controller);
     add_snapshot_routes(server, controller);
+    add_reservation_routes(server, controller);
     add_token_routes(server, controller);
     add_maintenance_routes(server, controller);
     add_key_rotation_route(server, controller);

@@ -200,6 +200,11 @@ private:
 
 }  // namespace
 
+Future<Result<NvmeReply>> NvmeHost::execute_io_command(NvmeRequest request) {
+    NvmeQueue& queue = association_.lock()->select_io_queue(request.command.namespace_id);
+    return queue.execute(std::move(request));
+}
+
 Task<BlockClientResult> NvmeHost::open_namespace(VolumeId volume) {
     Executor& executor = co_await GetExecutor{};
     std::shared_ptr<NvmeAssociation> association = association_.lock();

@@ -6,6 +6,8 @@
 namespace vdarray {
 
 class NvmeAssociation;
+struct NvmeReply;
+struct NvmeRequest;
 
 struct NvmeHostOptions {
     Address address;
@@ -24,6 +26,8 @@ public:
     // Creates an association if there is no live one. Success shows that the controller responds. Has no timeout.
     // Requests must be at most nvme::kMaxDataSize.
     Task<BlockClientResult> open_namespace(VolumeId volume);
+    // Requires an existing result of open_namespace.
+    Future<Result<NvmeReply>> execute_io_command(NvmeRequest request);
 
 private:
     Network& network_;

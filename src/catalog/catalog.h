@@ -10,6 +10,7 @@
 
 #include "catalog/admin_token.h"
 #include "catalog/event_log.h"
+#include "catalog/persistent_reservation.h"
 #include "catalog/snapshot_table.h"
 #include "common/codec.h"
 #include "common/config.h"
@@ -245,6 +246,7 @@ struct Catalog {
     std::vector<RecoverableVolume> recoverable_volumes;            // In the order of their deletion.
     bool is_reclaiming_space = false;                              // The space of purged volumes may not be free yet.
     std::map<std::string, SpaceLimits> volume_group_space_limits;  // An entry outlives the members of its volume group.
+    std::map<VolumeId, PersistentReservation> persistent_reservations;  // Of the volumes that have had a registrant.
     // Not stored. CatalogService sets it in each catalog that it publishes.
     std::shared_ptr<const VersionTree> version_tree;
 
@@ -297,7 +299,7 @@ struct Catalog {
                           min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions,
                           volume_creator_ids, tokens, event_log, branches, snapshots, granted_snapshots, schedules,
                           recoverable_volumes, is_reclaiming_space, encryption, volume_group_space_limits,
-                          feature_version)
+                          feature_version, persistent_reservations)
 };
 
 // The parts of VOLUME@SNAPSHOT.

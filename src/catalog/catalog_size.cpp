@@ -15,6 +15,7 @@ size_t count_entries(const Catalog& catalog) {
     for (const auto& [name, host] : catalog.hosts)
         entry_count += 1 + host.granted_volumes.size() + host.nbd_writers.size();
     for (const auto& [key, sessions] : catalog.nbd_sessions) entry_count += sessions.size();
+    for (const auto& [id, state] : catalog.persistent_reservations) entry_count += state.registrants.size();
     return entry_count;
 }
 

@@ -56,6 +56,7 @@ void purge_volume(Catalog& catalog, VolumeId id) {
     }
     catalog.volumes.at(id).is_deleting = true;
     catalog.is_reclaiming_space = true;
+    catalog.persistent_reservations.erase(id);
     for (auto& [name, host] : catalog.hosts)
         revoke_volumes(catalog, host, [id](VolumeId other) { return other == id; });
     for (auto& [name, schedule] : catalog.schedules) {

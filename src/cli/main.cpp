@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/reservation_command.h"
 #include "io/heap.h"
 
 namespace {
@@ -65,6 +66,7 @@ int main(int argc, char** argv) {
     add_snapshot_command(app);
     add_host_command(app);
     add_apply_command(app);
+    add_reservation_command(app);
     add_token_command(app);
     add_cluster_command(app);
     add_array_command(app);

@@ -113,6 +113,8 @@ enum class Rule {
     kPauseWritesAtBarrier,
     kAbandonExpiredBarrier,
     kFindNewerVersionInBase,
+    // NVMe reservations.
+    kEnforceReservationBeforeReply,
     kCount,
 };
 

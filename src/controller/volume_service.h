@@ -17,8 +17,8 @@ enum class IoOperation : uint8_t {
     kWrite,
     kZeroRange,
     kGetAllocation,
-    // Completes once the shard's owner enforces the grants of IoRequest::catalog_version, and every write that it
-    // admitted under an older catalog has committed.
+    // Completes once the shard's owner enforces the grants and reservations of IoRequest::catalog_version, and every
+    // write that it admitted under an older catalog has committed.
     kEnforceCatalog,
     kDropVolume,  // IoRequest::volume is the id of a family.
     kGetChanges,
@@ -92,6 +92,7 @@ struct IoRequest {
     // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
     HostKey host;
     uint64_t catalog_version = 0;
+    RegistrantId registrant = 0;
     std::optional<Instant> limit_deadline;        // From then on, the limit of its volume does not delay it.
     std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
     WriterProver* prover = nullptr;               // Required for a mutation whose `writer` has a host.
@@ -101,7 +102,7 @@ struct IoRequest {
         return {dataset.branch == kNoBranch ? BranchId{volume} : dataset.branch, dataset.generation};
     }
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, dataset, base_dataset, pause_timeout_ms, host,
-                   catalog_version)
+                   catalog_version, registrant)
 };
 
 inline WriterKey get_writer_key(const IoRequest& request) {
@@ -126,6 +127,9 @@ enum class IoStatus : uint8_t {
     kDeferred,   // Only from an owner to a router, which keeps the piece for the next epoch.
     // Only from an owner to a router, which confirms that the piece's connection is still open, or cancels the piece.
     kNeedsConfirmation,
+    kReservationConflict,
+    kPreempted,  // The host of a mutation was preempted after IoRequest::catalog_version, and has regained access
+                 // since.
 };
 
 // Tells whether the results of two adjacent reads can be joined. See data_path/split_read.h.

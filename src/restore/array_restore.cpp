@@ -170,6 +170,7 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
             std::max(catalog.branches.next_generation, get_checkpoint_generation(shard.root.checkpoint) + 1);
     }
     catalog.branches.next_generation += kRestoredGenerationGap;
+    catalog.persistent_reservations.clear();  // Their holders can have been fenced since the restore point.
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
     catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
     if (!is_drill) catalog.restore.conflicting_ids = source.list_conflicting_arrays();

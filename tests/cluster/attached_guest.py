@@ -21,13 +21,14 @@ def create_granted_volumes(cluster, *names, size="1GiB"):
 class AttachedGuest(LinuxGuest):
     """After connect_paths, /dev/nvmeN is the path to controller N."""
 
-    def __init__(self, image, cluster):
-        super().__init__(image, cluster.scratch_directory / "console.log")
+    def __init__(self, image, cluster, host_name=HOST_NAME):
+        super().__init__(image, cluster.scratch_directory / f"{host_name}-console.log")
+        self._host_name = host_name
         self._cluster = cluster
 
     def connect_paths(self, use_default_timeouts=False, extra_options=""):
         """Runs the lines of `host connect-command`, with the address at which the guest reaches each controller."""
-        lines = self._cluster.run_cli("host", "connect-command", HOST_NAME).stdout.splitlines()
+        lines = self._cluster.run_cli("host", "connect-command", self._host_name).stdout.splitlines()
         for index, line in enumerate(lines):
             line = line.replace("127.0.0.1", get_gateway_address(index))
             if use_default_timeouts:

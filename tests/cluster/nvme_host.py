@@ -52,11 +52,22 @@ def receive_result(connection):
     return result
 
 
+def receive_completion(connection, transfer_size=0):
+    """Returns the status code with its type, the result, and the data."""
+    header, data = receive_exactly(connection, 24), b""
+    if header[0] == READ_DATA:
+        data, header = receive_exactly(connection, transfer_size), receive_exactly(connection, 24)
+    result, status = struct.unpack("<8xQ6xH", header)
+    return status >> 1 & 0x7FF, result, data
+
+
 class Association:
     """An admin queue and its I/O queues. It sends no keep-alive commands."""
 
-    def __init__(self, port, subsystem_nqn, host_nqn, keep_alive_ms=0, requested_queue_count=1, host_address=None):
+    def __init__(self, port, subsystem_nqn, host_nqn, keep_alive_ms=0, requested_queue_count=1, host_address=None,
+                 host_id=bytes(16)):
         self._port = port
+        self._host_id = host_id
         self._source_address = (host_address, 0) if host_address else None
         self._nqns = (subsystem_nqn.encode(), host_nqn.encode())
         self.admin_queue, controller_id = self._connect_queue(0, 0xFFFF, keep_alive_ms)
@@ -81,22 +92,22 @@ class Association:
     def execute_admin_command(self, opcode, dwords, namespace_id=0, transfer_size=0):
         """Returns the status code with its type, the result, and the data."""
         self.admin_queue.sendall(encode_command(opcode, namespace_id, dwords, transfer_size=transfer_size))
-        header, data = receive_exactly(self.admin_queue, 24), b""
-        if header[0] == READ_DATA:
-            data, header = receive_exactly(self.admin_queue, transfer_size), receive_exactly(self.admin_queue, 24)
-        result, status = struct.unpack("<8xQ6xH", header)
-        return status >> 1 & 0x7FF, result, data
+        return receive_completion(self.admin_queue, transfer_size)
 
     def send_event_request(self):
         self.admin_queue.sendall(encode_command(ASYNC_EVENT_REQUEST))
 
     def write_data(self, volume_id, data):
-        """Answers notices, as a live host does, until the write completes."""
-        self.io_queue.sendall(encode_write(volume_id, data))
+        status, _, _ = self.execute_io_command(encode_write(volume_id, data))
+        assert status == 0, f"the write failed with status {status:#x}"
+
+    def execute_io_command(self, pdu, transfer_size=0):
+        """Answers notices, as a live host does, until the command completes. Returns as receive_completion does."""
+        self.io_queue.sendall(pdu)
         while self.wait_for_input() is self.admin_queue:
             receive_result(self.admin_queue)
             self.send_event_request()
-        receive_result(self.io_queue)
+        return receive_completion(self.io_queue, transfer_size)
 
     def read_data(self, volume_id, size, offset):
         self.io_queue.sendall(encode_read(volume_id, size, offset))
@@ -125,7 +136,7 @@ class Association:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.sendall(struct.pack("<BBBBI120x", INITIALIZE_REQUEST, 0, 128, 0, 128))
         receive_exactly(connection, 128)
-        data = struct.pack("<16xH238x256s256s256x", controller_id, *self._nqns)
+        data = struct.pack("<16sH238x256s256s256x", self._host_id, controller_id, *self._nqns)
         connection.sendall(encode_command(FABRICS, CONNECT, (queue_id << 16, 31, keep_alive_ms), data))
         return connection, receive_result(connection)
 

@@ -6,6 +6,7 @@
 #include "simulation/bucket_schedules.h"
 #include "simulation/encryption_schedules.h"
 #include "simulation/eviction_schedules.h"
+#include "simulation/reservation_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_point_schedules.h"
 #include "simulation/restore_schedules.h"
@@ -487,6 +488,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(PauseWritesAtBarrier), "consistent snapshots", make_delayed_barrier_schedule(3ms)),
         make_directed(RULE(AbandonExpiredBarrier), "consistent snapshots", make_delayed_barrier_schedule(15ms)),
         {RULE(FindNewerVersionInBase), "immutable snapshots", make_random_snapshot_options(), kRandomSeedCount},
+        {RULE(EnforceReservationBeforeReply), "reservation", make_random_reservation_options(), kRandomSeedCount},
     };
 }
 

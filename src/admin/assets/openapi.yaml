@@ -590,6 +590,39 @@ paths:
                 client: {type: string, description: A host name or an IP address.}
                 volumes: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Empty or absent: all."}
       responses: *session_responses
+  /v1/nvme-reservations:
+    get:
+      operationId: listNvmeReservations
+      summary: List the volumes that have NVMe registrants.
+      responses:
+        "200":
+          description: The reservations, in order of volume id.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/NvmeReservation"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/nvme-reservation:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getNvmeReservation
+      summary: Describe a volume's NVMe reservation and registrants.
+      responses: &nvme_reservation_responses
+        "200":
+          description: The state, which is in force.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NvmeReservation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/nvme-reservation/clear:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: clearNvmeReservation
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Remove a volume's NVMe reservation and registrants. Fenced hosts can then write.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {generation: {type: integer, description: Fail if the registrants have another generation.}}
+      responses: *nvme_reservation_responses
   /v1/verifications:
     post:
       operationId: startVerification
@@ -1139,6 +1172,24 @@ components:
         address: {type: string}
         connection_count: {type: integer, description: "Open connections, and those that ended without NBD_CMD_DISC."}
         is_outdated: {type: boolean, description: "Its volume or grant has ended, so its host cannot open the export name."}
+    NvmeReservation:
+      type: object
+      properties:
+        volume: {type: string}
+        type:
+          type: string
+          enum: [none, write-exclusive, exclusive-access, write-exclusive-registrants-only,
+                 exclusive-access-registrants-only, write-exclusive-all-registrants, exclusive-access-all-registrants]
+        generation: {type: integer, description: "Counts the successful register, preempt and clear commands."}
+        registrants:
+          type: array
+          items:
+            type: object
+            properties:
+              host: {type: string, description: Empty if no host has the registrant's NQN.}
+              host_id: {type: string, description: "The NVMe Host Identifier, as a UUID."}
+              key: {type: string, description: "In hexadecimal, with the prefix 0x."}
+              is_holder: {type: boolean}
     Redundancy:
       type: object
       description: The shards' manifests, compared with what the responding drives and the bucket hold.

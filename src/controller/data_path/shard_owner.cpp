@@ -307,6 +307,8 @@ std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) {
     if (!access_.is_request_allowed(*catalog_, request)) return IoResult{.status = IoStatus::kNoVolume};
     if (!request.dataset.is_head() || get_version_tree().is_dataset_removed(request.get_dataset()))
         return IoResult{.status = IoStatus::kNoVolume};
+    if (const IoStatus status = reservations_.check_request(*catalog_, request); status != IoStatus::kOk)
+        return IoResult{.status = status};
     if (request.operation == IoOperation::kWrite &&
         (store_->is_full() || std::ranges::binary_search(full_volumes_, request.volume)))
         return IoResult{.status = IoStatus::kNoSpace};
@@ -383,6 +385,8 @@ Task<> ShardOwner::serve_read(Piece piece) {
         co_await sleep_for(0ns);
     }
     read_arrival_times_.erase(arrival);
+    if (const IoStatus status = reservations_.check_request(*catalog_, request); status != IoStatus::kOk)
+        result = {.status = status};
     if (!access_.is_request_allowed(*catalog_, request)) result = {.status = IoStatus::kNoVolume};
     marker_gate_.pass_result(log_.get_queue().get_commit_sequence(), piece.id, std::move(result));
 }

@@ -10,6 +10,7 @@
 #include "controller/data_path/load_meter.h"
 #include "controller/data_path/local_mutation_counter.h"
 #include "controller/data_path/refusal_table.h"
+#include "controller/data_path/reservation_check.h"
 #include "controller/data_path/shard_barrier.h"
 #include "controller/data_path/shard_datasets.h"
 #include "controller/data_path/shard_markers.h"
@@ -131,6 +132,7 @@ private:
     std::vector<VolumeId> last_deletions_;  // Cached for Checkpoint::deleted_volumes.
     std::optional<uint64_t> deletions_catalog_version_;
     AccessCache access_;
+    ReservationCheck reservations_;
     Condition catalog_changed_;
     uint64_t highest_request_catalog_version_ = 0;  // The other controller can know a new size before this worker does.
 

@@ -52,6 +52,11 @@ std::optional<CommandRules> find_command_rules(Command command) {
     }
 }
 
+Error get_error(IoStatus status) {
+    if (status == IoStatus::kReservationConflict) return Error::kNotPermitted;
+    return status == IoStatus::kNoSpace ? Error::kNoSpace : Error::kIo;
+}
+
 class Transmission final : public ClientConnection {
 public:
     // `header` is a request that another worker has received but not started.
@@ -309,8 +314,7 @@ private:
         const bool is_block_status = !is_read && !is_mutation(request.io.operation);
         if (has_structured_reply(request.io.operation)) --structured_request_count_;
         if (result.status != IoStatus::kOk) {
-            send_status(request.tag, result.status == IoStatus::kNoSpace ? Error::kNoSpace : Error::kIo,
-                        is_read || is_block_status);
+            send_status(request.tag, get_error(result.status), is_read || is_block_status);
         } else if (is_read) {
             send_read_data(request, result.get_read_data());
         } else if (is_block_status) {

@@ -13,8 +13,9 @@ constexpr Duration kShutdownTimeout = 4s;
 constexpr Duration kProofCheckInterval = 500ms;
 // MQES, contiguous queues, a ready timeout of 7.5 s, and the NVM command set.
 constexpr uint64_t kCapabilities = (kMaxQueueSize - 1) | 1ULL << 16 | 15ULL << 24 | 1ULL << 37;
+constexpr uint32_t kExtendedHostId = 1 << 0;
 constexpr uint64_t kAbortNotPerformed = 1;
-constexpr size_t kErrorLogSize = 64;
+constexpr size_t kEmptyLogSize = 64;
 // A host resets the path if an admin command times out, and cannot reconnect while the catalog is unavailable.
 constexpr Duration kCatalogTimeout = 5s;
 
@@ -47,6 +48,7 @@ AdminQueue::AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQue
     : CommandQueue(std::move(context), options.settings),
       subsystem_(subsystem),
       host_(std::move(options.host)),
+      host_id_(options.host_id),
       is_discovery_(options.is_discovery),
       keep_alive_timeout_(options.keep_alive_timeout),
       catalog_(std::move(options.catalog)) {}
@@ -278,7 +280,8 @@ std::optional<Bytes> AdminQueue::read_log_page(const Command& command) {
     if (is_discovery_ != (page_type == LogPage::kDiscovery)) return std::nullopt;
     switch (page_type) {
         case LogPage::kErrors:
-            return Bytes(kErrorLogSize);
+        case LogPage::kReservationNotification:
+            return Bytes(kEmptyLogSize);
         case LogPage::kHealth:
             return make_health_log(device_features_.is_temperature_beyond_threshold());
         case LogPage::kFirmware:
@@ -321,6 +324,10 @@ void AdminQueue::execute_feature_command(CommandIndex index, bool is_setting) {
             if (is_setting) return complete_command(index, CommandStatus::kFeatureNotChangeable);
             return complete_with_data(index, Buffer::allocate_zeroed(kDataSize));
         }
+        case Feature::kHostId:
+            if (is_setting) return complete_command(index, CommandStatus::kSequenceError);
+            if ((value & kExtendedHostId) == 0) return complete_command(index, CommandStatus::kInvalidField);
+            return complete_with_data(index, Buffer::copy_from(host_id_));
         default:
             if (is_discovery_) return complete_command(index, CommandStatus::kInvalidField);
             const FeatureResult result = device_features_.execute_command(feature, value, is_setting);

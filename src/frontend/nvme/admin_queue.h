@@ -13,6 +13,7 @@ struct AdminQueueOptions {
     HostIdentity host;
     bool is_discovery = false;
     Duration keep_alive_timeout{};  // 0: none.
+    NvmeHostId host_id{};
     CatalogSnapshot catalog;
 };
 
@@ -23,6 +24,7 @@ public:
 
     const AssociationKey& get_key() const { return key_; }
     const HostIdentity& get_host() const { return host_; }
+    const NvmeHostId& get_host_id() const { return host_id_; }
     // The path is optimized for the local shards whose rank modulo `path_count` is `index`.
     void set_path_index(size_t index, size_t path_count);
     // Absent until the association has an I/O queue.
@@ -82,6 +84,7 @@ private:
 
     Subsystem& subsystem_;
     const HostIdentity host_;
+    const NvmeHostId host_id_;
     const bool is_discovery_;
     Duration keep_alive_timeout_;
     AssociationKey key_;

@@ -1,6 +1,7 @@
 #include "frontend/nvme/command_queue.h"
 
 #include "frontend/connection_pool.h"
+#include "frontend/nvme/reservation_commands.h"
 
 namespace vdarray::nvme {
 namespace {
@@ -33,7 +34,8 @@ CommandStatus validate_transfer(const Command& command, uint32_t in_capsule_size
 // Linux deletes a path for good if its reconnection fails with kDoNotRetry.
 bool is_retryable(CommandStatus status) {
     return status == CommandStatus::kSuccess || status == CommandStatus::kTransientTransportError ||
-           status == CommandStatus::kConnectControllerBusy || status == CommandStatus::kInternalPathError;
+           status == CommandStatus::kConnectControllerBusy || status == CommandStatus::kInternalPathError ||
+           status == CommandStatus::kAbortedByPreemption;
 }
 
 }  // namespace
@@ -62,7 +64,8 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
     if (active.transfer_status == CommandStatus::kSuccess && get_direction(command) != Direction::kNone) {
         active.transfer_size = command.data.length;
     }
-    if (settings_.queue_id != 0 && static_cast<IoOpcode>(command.opcode) != IoOpcode::kFlush) {
+    if (settings_.queue_id != 0 && static_cast<IoOpcode>(command.opcode) != IoOpcode::kFlush &&
+        !is_reservation_command(command)) {
         const bool has_volume_data = static_cast<IoOpcode>(command.opcode) != IoOpcode::kDatasetManagement;
         active.measurement = start_measurement({get_account(command), has_volume_data ? active.transfer_size : 0});
     }

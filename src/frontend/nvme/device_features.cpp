@@ -6,6 +6,7 @@ namespace {
 constexpr uint32_t kPowerStateMask = 0x1f;
 constexpr uint32_t kEnableUnwrittenBlockError = 1 << 16;
 constexpr uint32_t kAllSensors = 0xf;
+constexpr uint32_t kAllReservationNotifications = 0xe;
 
 }  // namespace
 
@@ -37,6 +38,13 @@ FeatureResult DeviceFeatures::execute_command(Feature feature, uint32_t argument
         case Feature::kInterruptVector:
             if (is_setting) return {CommandStatus::kFeatureNotChangeable};
             return {.value = feature == Feature::kInterruptVector ? argument & 0xffff : 0};
+        // No notification is sent, and reservations always persist.
+        case Feature::kReservationNotificationMask:
+        case Feature::kReservationPersistence: {
+            const uint32_t value = feature == Feature::kReservationPersistence ? 1 : kAllReservationNotifications;
+            if (is_setting && (argument & value) != value) return {CommandStatus::kFeatureNotChangeable};
+            return {.value = is_setting ? 0 : value};
+        }
         default:
             break;
     }

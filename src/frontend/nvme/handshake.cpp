@@ -68,7 +68,8 @@ private:
         if (data.controller_id != kDynamicControllerId) return CommandStatus::kConnectInvalidParameters;
         pause_input();
         waiting_connect_ = index;
-        spawn(connect_admin_queue({settings, host, is_discovery, std::chrono::milliseconds(command.dword12)}));
+        spawn(connect_admin_queue(
+            {settings, host, is_discovery, std::chrono::milliseconds(command.dword12), data.host_id}));
         return CommandStatus::kSuccess;
     }
 
@@ -94,7 +95,7 @@ private:
         ConnectionPool& pool = subsystem_.choose_io_pool();
         const CommandStatus status = admin_queue->add_io_queue(settings.queue_id, host, pool, get_id());
         if (status != CommandStatus::kSuccess) return status;
-        const IoQueueOptions options{settings, host, admin_queue->get_key()};
+        const IoQueueOptions options{settings, host, admin_queue->get_key(), admin_queue->get_host_id()};
         move_to(pool, [&subsystem = subsystem_, options](ConnectionContext context) {
             return make_io_queue(std::move(context), subsystem, options);
         });

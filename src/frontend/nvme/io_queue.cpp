@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "catalog/persistent_reservation_edits.h"
 #include "frontend/nvme/admin_queue.h"
+#include "frontend/nvme/reservation_commands.h"
 
 namespace vdarray::nvme {
 namespace {
@@ -33,8 +35,9 @@ CommandStatus validate_command(const Command& command) {
         case IoOpcode::kFlush:
         case IoOpcode::kWriteZeroes:
             return CommandStatus::kSuccess;
+        default:
+            return CommandStatus::kInvalidOpcode;
     }
-    return CommandStatus::kInvalidOpcode;
 }
 
 // Every acknowledged write is durable, and deallocation is the only dataset attribute that the array uses.
@@ -54,6 +57,8 @@ IoOperation get_operation(const Command& command) {
 // again.
 CommandStatus get_error_status(IoStatus status) {
     if (status == IoStatus::kCancelled) return CommandStatus::kInternalPathError;
+    if (status == IoStatus::kReservationConflict) return CommandStatus::kReservationConflict;
+    if (status == IoStatus::kPreempted) return CommandStatus::kAbortedByPreemption;
     if (status == IoStatus::kNoSpace) return CommandStatus::kCapacityExceeded;
     return status == IoStatus::kNoVolume ? CommandStatus::kInvalidNamespace : CommandStatus::kUnrecoveredReadError;
 }
@@ -64,6 +69,7 @@ public:
         : CommandQueue(std::move(context), options.settings),
           subsystem_(subsystem),
           host_(options.host),
+          registrant_(make_registrant(host_.nqn, options.host_id)),
           key_(options.key),
           writer_{.host = hash_host_name(host_.nqn), .association = key_.association, .is_multipath = true},
           catalog_(get_service().get_cached_catalog()) {}
@@ -72,6 +78,7 @@ private:
     struct Arrival {
         bool was_visible = false;  // The command's volume.
         bool is_revoked = false;
+        bool is_preempted = false;
         VolumeDataset dataset;  // Of its requests.
         size_t open_request_count = 0;
         CommandStatus status = CommandStatus::kSuccess;  // The first error of its requests.
@@ -84,7 +91,7 @@ private:
         arrivals_[index] = {find_visible_volume(get_command(index).namespace_id) != nullptr};
     }
 
-    // A command can wait here across a revocation and the next grant.
+    // A command can wait here across a revocation and the next grant, or a preemption and the next registration.
     void mark_revoked_commands(const Catalog& next_catalog) {
         if (!has_active_commands()) return;
         const HostAccess access = next_catalog.resolve_host_access(host_);
@@ -92,6 +99,8 @@ private:
             arrivals_[index].is_revoked |=
                 arrivals_[index].was_visible &&
                 !access.is_volume_visible_since(get_command(index).namespace_id, catalog_->version);
+            arrivals_[index].is_preempted |= get_persistent_reservation(next_catalog, get_command(index).namespace_id)
+                                                 .was_preempted_after(registrant_.id, catalog_->version);
         }
     }
 
@@ -117,12 +126,25 @@ private:
 
     void execute_command(CommandIndex index) override {
         const Command& command = get_command(index);
+        if (is_reservation_command(command)) return spawn(serve_reservation_command(index));
         const CommandStatus status = validate_command(command);
         const bool is_global_flush =
             static_cast<IoOpcode>(command.opcode) == IoOpcode::kFlush && command.namespace_id == kAllNamespaces;
         if (status != CommandStatus::kSuccess || is_global_flush) return complete_command(index, status);
-        if (check_ranges(index) == CommandStatus::kSuccess) return submit_ranges(index);
+        // The owner does not see such a command, so only a confirmed catalog shows whether it conflicts.
+        const bool needs_confirmation =
+            !has_effect(command) && !get_persistent_reservation(*catalog_, command.namespace_id).registrants.empty();
+        if (!needs_confirmation && check_ranges(index) == CommandStatus::kSuccess) return submit_ranges(index);
         spawn(execute_with_confirmed_catalog(index));
+    }
+
+    Task<> serve_reservation_command(CommandIndex index) {
+        const ReservationReply reply = co_await execute_reservation_command(
+            get_pool().get_executor(), get_service(),
+            {get_command(index), get_command_data(index), host_, registrant_,
+             get_pool().get_runtime().random.generate_id(), get_limit_deadline(index)});
+        update_catalog(get_service().get_cached_catalog());
+        reply.data.empty() ? complete_command(index, reply.status) : complete_with_data(index, reply.data);
     }
 
     // The host can learn of a new or larger volume on another path before this worker does.
@@ -139,6 +161,12 @@ private:
         submit_if_valid(index, is_rolled_back ? check_ranges(index) : CommandStatus::kInvalidNamespace);
     }
 
+    // The command can be later than the preemption, if this worker's catalog is behind. Its retry must then succeed.
+    Task<> abort_after_catalog_update(CommandIndex index) {
+        update_catalog(co_await wait_for_catalog());
+        complete_command(index, CommandStatus::kAbortedByPreemption);
+    }
+
     void submit_if_valid(CommandIndex index, CommandStatus status) {
         if (status != CommandStatus::kSuccess) return complete_command(index, status);
         submit_ranges(index);
@@ -148,7 +176,13 @@ private:
         const Command& command = get_command(index);
         const Volume* volume = find_visible_volume(command.namespace_id);
         if (volume == nullptr) return CommandStatus::kInvalidNamespace;
-        if (!has_effect(command)) return CommandStatus::kSuccess;
+        // The owner checks every other command against the reservation.
+        if (!has_effect(command) || arrivals_[index].is_preempted) {
+            if (!get_persistent_reservation(*catalog_, volume->id)
+                     .is_access_allowed(registrant_.id, get_operation(command) != IoOperation::kRead))
+                return CommandStatus::kReservationConflict;
+            return arrivals_[index].is_preempted ? CommandStatus::kAbortedByPreemption : CommandStatus::kSuccess;
+        }
         if (volume->is_snapshot() && get_operation(command) != IoOperation::kRead) {
             return CommandStatus::kNamespaceWriteProtected;
         }
@@ -186,6 +220,7 @@ private:
                            .dataset = volume->get_dataset(),
                            .host = host_key_,
                            .catalog_version = catalog_->version,
+                           .registrant = registrant_.id,
                            .limit_deadline = get_limit_deadline(index)},
                     .tag = index});
         }
@@ -205,6 +240,7 @@ private:
         if (--arrival.open_request_count > 0) return;
         if (arrival.status == CommandStatus::kInvalidNamespace && !arrival.is_revoked)
             return spawn(retry_if_rolled_back(index));
+        if (arrival.status == CommandStatus::kAbortedByPreemption) return spawn(abort_after_catalog_update(index));
         complete_command(index, arrival.status);
     }
 
@@ -234,6 +270,7 @@ private:
     Subsystem& subsystem_;
     const HostIdentity host_;
     const HostKey host_key_ = make_host_key(host_);
+    const Registrant registrant_;
     const AssociationKey key_;
     const WriterIdentity writer_;
     CatalogSnapshot catalog_;

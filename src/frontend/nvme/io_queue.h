@@ -10,6 +10,7 @@ struct IoQueueOptions {
     QueueSettings settings;
     HostIdentity host;
     AssociationKey key;
+    NvmeHostId host_id{};
 };
 
 std::unique_ptr<ClientConnection> make_io_queue(ConnectionContext context, Subsystem& subsystem,

@@ -44,7 +44,7 @@ void store_io_controller_fields(Bytes& page, uint32_t shard_count) {
     store_field<uint32_t>(page, 344, shard_count);                               // ANAGRPMAX
     store_field<uint32_t>(page, 348, shard_count);                               // NANAGRPID
     store_field<uint32_t>(page, 516, kMaxNamespaceId);                           // NN
-    store_field<uint16_t>(page, 520, 0x0c);                // ONCS: dataset management, write zeroes.
+    store_field<uint16_t>(page, 520, 0x2c);                // ONCS: dataset management, write zeroes, reservations.
     store_field<uint16_t>(page, 526, kAtomicWriteUnit);    // AWUN
     store_field<uint16_t>(page, 528, kAtomicWriteUnit);    // AWUPF
     store_field<uint32_t>(page, 540, kMaxNamespaceCount);  // MNAN
@@ -90,11 +90,12 @@ Bytes make_namespace_page(ArrayId array_id, const Volume& volume, uint64_t alloc
     store_field<uint64_t>(page, 0, lba_count);                                        // NSZE
     store_field<uint64_t>(page, 8, lba_count);                                        // NCAP
     store_field<uint64_t>(page, 16, std::min(allocated_size / kLbaSize, lba_count));  // NUSE
-    store_field<uint8_t>(page, 24, 0x13);               // NSFEAT: thin, with atomic and preferred units.
-    store_field<uint8_t>(page, 30, 0x01);               // NMIC: shared by controllers.
-    store_field<uint8_t>(page, 33, 0x09);               // DLFEAT: deallocated blocks read as zeros.
-    store_field<uint16_t>(page, 34, kAtomicWriteUnit);  // NAWUN
-    store_field<uint16_t>(page, 36, kAtomicWriteUnit);  // NAWUPF
+    store_field<uint8_t>(page, 24, 0x13);                             // NSFEAT: thin, with atomic and preferred units.
+    store_field<uint8_t>(page, 30, 0x01);                             // NMIC: shared by controllers.
+    store_field<uint8_t>(page, 31, volume.is_snapshot() ? 0 : 0xff);  // RESCAP: persistence and all types.
+    store_field<uint8_t>(page, 33, 0x09);                             // DLFEAT: deallocated blocks read as zeros.
+    store_field<uint16_t>(page, 34, kAtomicWriteUnit);                // NAWUN
+    store_field<uint16_t>(page, 36, kAtomicWriteUnit);                // NAWUPF
     // NPWG, NPWA, NPDG, NPDA and NOWS.
     for (size_t offset = 64; offset <= 72; offset += 2) store_field<uint16_t>(page, offset, kPreferredUnit);
     store_field<uint32_t>(page, 92, volume.shard + 1);            // ANAGRPID
@@ -157,6 +158,24 @@ Bytes make_ana_log(std::span<const AnaState> states, const NamespaceMap& namespa
         const std::vector<VolumeId>& ids = ids_by_shard[shard];
         append_object(page, AnaGroup{shard + 1, static_cast<uint32_t>(ids.size()), change_count, states[shard]});
         for (const VolumeId id : ids) append_object(page, id);
+    }
+    return page;
+}
+
+Bytes make_reservation_report(const PersistentReservation& state) {
+    constexpr size_t kEntrySize = 64;  // Also the size of the header.
+    Bytes page((1 + state.registrants.size()) * kEntrySize);
+    store_field<uint32_t>(page, 0, state.generation);          // GEN
+    store_field<ReservationType>(page, 4, state.type);         // RTYPE
+    store_field<uint16_t>(page, 5, state.registrants.size());  // REGCTL
+    store_field<uint8_t>(page, 9, 1);                          // PTPLS
+    size_t start = 0;
+    for (const Registrant& registrant : state.registrants) {
+        start += kEntrySize;
+        store_field<uint16_t>(page, start, kDynamicControllerId);               // CNTLID
+        store_field<uint8_t>(page, start + 2, state.is_holder(registrant.id));  // RCSTS
+        store_field<uint64_t>(page, start + 8, registrant.key);                 // RKEY
+        store_field<NvmeHostId>(page, start + 16, registrant.host_id);          // HOSTID
     }
     return page;
 }

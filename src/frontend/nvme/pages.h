@@ -33,6 +33,8 @@ Bytes make_firmware_log();
 Bytes make_changed_namespace_log(const std::set<VolumeId>& changed_ids);
 // `states` is indexed by shard.
 Bytes make_ana_log(std::span<const AnaState> states, const NamespaceMap& namespaces, uint64_t change_count);
+// In the extended format.
+Bytes make_reservation_report(const PersistentReservation& state);
 Bytes make_discovery_log(const Config& config, std::string_view subsystem_nqn);
 
 }  // namespace vdarray::nvme

@@ -88,7 +88,11 @@ enum class IoOpcode : uint8_t {
     kWrite = 0x01,
     kRead = 0x02,
     kWriteZeroes = 0x08,
-    kDatasetManagement = 0x09
+    kDatasetManagement = 0x09,
+    kReservationRegister = 0x0d,
+    kReservationReport = 0x0e,
+    kReservationAcquire = 0x11,
+    kReservationRelease = 0x15,
 };
 
 constexpr uint8_t kFabricsOpcode = 0x7f;  // The low byte of namespace_id is then a FabricsType.
@@ -137,14 +141,18 @@ enum class CommandStatus : uint16_t {
     kSuccess = 0x000,
     kInvalidOpcode = 0x001,
     kInvalidField = 0x002,
+    kInternalError = 0x006,
     kInvalidNamespace = 0x00b,
     kSequenceError = 0x00c,
     kInvalidSglLength = 0x00f,
     kInvalidSglType = 0x011,
+    kHostIdInconsistentFormat = 0x018,
+    kAbortedByPreemption = 0x01b,
     kNamespaceWriteProtected = 0x020,
     kTransientTransportError = 0x022,
     kLbaOutOfRange = 0x080,
     kCapacityExceeded = 0x081,
+    kReservationConflict = 0x083,
     kAsyncEventLimitExceeded = 0x105,
     kInvalidLogPage = 0x109,
     kFeatureNotSaveable = 0x10d,
@@ -217,6 +225,7 @@ enum class LogPage : uint8_t {
     kChangedNamespaces = 0x04,
     kAna = 0x0c,
     kDiscovery = 0x70,
+    kReservationNotification = 0x80,
 };
 constexpr uint32_t kLogAnaGroupsOnly = 1 << 8;
 constexpr uint32_t kLogRetainEvent = 1 << 15;
@@ -233,6 +242,9 @@ enum class Feature : uint8_t {
     kAsyncEventConfiguration = 0x0b,
     kKeepAliveTimer = 0x0f,
     kHostBehavior = 0x16,
+    kHostId = 0x81,
+    kReservationNotificationMask = 0x82,
+    kReservationPersistence = 0x83,
 };
 constexpr uint32_t kFeatureSave = 1U << 31;  // In dword10 of Set Features.
 
@@ -269,6 +281,18 @@ struct DatasetRange {
     uint32_t attributes = 0;
     uint32_t lba_count = 0;
     uint64_t first_lba = 0;
+};
+
+// Reservation Register, Acquire and Release: dword10 has the action, and the ReservationType in its second byte.
+// Reservation Report: dword10 is the dword count - 1.
+constexpr uint32_t kReservationActionMask = 7;
+constexpr uint32_t kReservationIgnoreKey = 1 << 3;
+constexpr uint32_t kReservationExtendedReport = 1 << 0;  // In dword11.
+
+// The data of Reservation Release has only the first member.
+struct ReservationKeys {
+    uint64_t current_key = 0;
+    uint64_t argument_key = 0;  // The new key, or the key to preempt.
 };
 
 // The array's limits, as its Identify data reports them.

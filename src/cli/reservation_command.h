@@ -1,0 +1,9 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace vdarray {
+
+void add_reservation_command(CLI::App& app);
+
+}  // namespace vdarray
