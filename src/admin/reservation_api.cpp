@@ -1,5 +1,7 @@
 #include "admin/reservation_api.h"
 
+#include <fmt/format.h>
+
 #include "admin/catalog_change.h"
 #include "catalog/persistent_reservation_edits.h"
 #include "catalog/volume_edits.h"

@@ -108,6 +108,10 @@ uint64_t hash_host_name(std::string_view name) {
     return std::max<uint64_t>(crc64_ecma_refl(0, get_text_bytes(name).data(), name.size()), 1);
 }
 
+std::string make_key_identity(std::string_view host_name, HostSecretId id) {
+    return fmt::format("{}.{}", host_name, id);
+}
+
 HostKey make_host_key(const HostIdentity& identity) {
     return {.name_hash = hash_host_name(identity.nqn.empty() ? identity.address : identity.nqn),
             .has_nqn = !identity.nqn.empty(),

@@ -97,6 +97,19 @@ struct DeletedVolume {
     VDARRAY_FIELDS(id, shard)
 };
 
+using HostSecretId = uint64_t;  // Never 0.
+
+// See encryption/host_secrets.h.
+struct HostSecret {
+    EncryptionKey seed{};
+    DataKeyNumber data_key = 0;
+
+    VDARRAY_TAGGED_FIELDS(seed, data_key)
+};
+
+// Returns the TLS identity under which an NBD client presents a secret.
+std::string make_key_identity(std::string_view host_name, HostSecretId id);
+
 struct Host {
     std::string nqn;                        // Identifies the host to NVMe/TCP.
     std::vector<std::string> addresses;     // IP addresses that identify the host to NBD.
@@ -106,14 +119,15 @@ struct Host {
     std::map<VolumeId, uint64_t> grant_versions;
     bool allows_multi_conn =
         false;  // Otherwise the host is exclusive: one NBD connection at a time writes to a volume.
-    std::map<VolumeId, uint64_t> nbd_writers;  // The association that may write. See frontend/nbd/writer_fence.h.
+    std::map<VolumeId, uint64_t> nbd_writers;    // The association that may write. See frontend/nbd/writer_fence.h.
+    std::map<HostSecretId, HostSecret> secrets;  // If it has one, its new connections must authenticate.
     Labels labels;
 
     // For a granted or revoked volume, the catalog version in which its last grant began. It can be 0 if no revocation
     // preceded that grant.
     uint64_t get_grant_version(VolumeId id) const;
     VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes, kSinceVersion4, revoked_volumes, grant_versions,
-                          allows_multi_conn, nbd_writers, labels)
+                          allows_multi_conn, nbd_writers, labels, secrets)
 };
 
 // The connections from one address to one export that have not ended with NBD_CMD_DISC. See catalog/nbd_sessions.h.

@@ -35,6 +35,13 @@ struct NewAttachment {
     auto operator<=>(const NewAttachment&) const = default;
 };
 
+// A client has failed to authenticate.
+struct HostRefusal {
+    std::string address;
+    std::string description;
+    std::string reason;
+};
+
 using HostPathList = std::shared_ptr<const std::vector<HostPath>>;
 
 }  // namespace vdarray

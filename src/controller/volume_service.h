@@ -218,6 +218,7 @@ public:
     virtual HostPathList get_host_paths(size_t /*worker_index*/) { return nullptr; }
 };
 
+class KeyRing;
 class TrafficMeter;
 
 struct FrontendWorker {
@@ -230,6 +231,7 @@ struct FrontendWorker {
 struct FrontendOptions {
     const Config& config;
     ControllerIndex controller = 0;
+    const KeyRing& data_keys;
     std::vector<FrontendWorker> workers;
 };
 

@@ -1,6 +1,7 @@
 #include "support/fake_volume_service.h"
 
 #include "controller/piece.h"
+#include "encryption/data_keys.h"
 #include "io/async.h"
 
 namespace vdarray {
@@ -67,7 +68,8 @@ FakeArray::FakeArray(const std::vector<Runtime>& runtimes)
 FakeArray::~FakeArray() = default;
 
 void FakeArray::start_frontend(const FrontendFactory& factory, const Config& config, ControllerIndex controller) {
-    FrontendOptions options{config, controller};
+    static const KeyRing data_keys;
+    FrontendOptions options{config, controller, data_keys};
     traffic_meters.resize(runtimes_.size());
     for (size_t index = 0; index < runtimes_.size(); ++index) {
         options.workers.push_back({runtimes_[index], *services_[index], traffic_meters[index]});

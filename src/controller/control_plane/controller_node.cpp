@@ -35,7 +35,7 @@ public:
             context_.log_streams.push_back(
                 &log_streams_.emplace_back(threads.first(threads_per_stream), options.config));
         }
-        FrontendOptions frontend_options{options.config, options.index};
+        FrontendOptions frontend_options{options.config, options.index, keys_.get_key_ring()};
         for (const Runtime& runtime : options.workers) {
             Worker& worker = workers_.emplace_back(wrap_runtime(runtime), context_, workers_.size());
             context_.workers.push_back(&worker);
@@ -58,6 +58,7 @@ public:
 
     const Runtime& get_runtime() const override { return service_->get_runtime(); }
     EventExchange& get_event_exchange() override { return service_->get_event_exchange(); }
+    const KeyRing& get_data_keys() const override { return context_.data_keys; }
     TrafficCollector& get_traffic() override { return service_->get_traffic(); }
     Task<ArrayStatus> get_status() override { return service_->get_status(); }
     const CatalogSnapshot& get_cached_catalog() const override { return service_->get_cached_catalog(); }

@@ -37,6 +37,7 @@ public:
     // That of the control thread. Its object store changes only the array's own bucket.
     virtual const Runtime& get_runtime() const = 0;
     virtual EventExchange& get_event_exchange() = 0;
+    virtual const KeyRing& get_data_keys() const = 0;  // Any thread may call it.
     virtual TrafficCollector& get_traffic() = 0;
     virtual Task<ArrayStatus> get_status() = 0;
     // The last one received, or null.

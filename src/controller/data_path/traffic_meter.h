@@ -29,6 +29,7 @@ struct TrafficBatch {
     std::vector<End> ends;
     std::vector<std::weak_ptr<const NbdPath>> opened_paths;
     std::vector<NewAttachment> attachments;
+    std::vector<HostRefusal> refusals;
 };
 
 // One open request. It stays on the worker that started it, and ends at its destruction at the latest.
@@ -75,6 +76,7 @@ public:
     }
 
     void record_attachment(NewAttachment attachment) { batch_.attachments.push_back(std::move(attachment)); }
+    void record_refusal(HostRefusal refusal) { batch_.refusals.push_back(std::move(refusal)); }
 
     // Returns what was recorded since the last call, and continues in the memory of `spare`.
     TrafficBatch exchange_batch(TrafficBatch spare) {
@@ -83,6 +85,7 @@ public:
         spare.ends.clear();
         spare.opened_paths.clear();
         spare.attachments.clear();
+        spare.refusals.clear();
         return std::exchange(batch_, std::move(spare));
     }
 
