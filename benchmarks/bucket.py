@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import re
 import urllib.parse
 
@@ -23,6 +24,13 @@ class Bucket:
                 if (response := connection.getresponse()).status == 200:
                     return response.read()
         raise SystemExit(f"{method} /{self._name}{suffix} failed {ATTEMPT_COUNT} times")
+
+    def set_rules(self, rules: list[dict[str, object]]) -> None:
+        """Replaces the stand-in's access rules, which docs/object-store.md describes."""
+        with contextlib.closing(http.client.HTTPConnection(self._address)) as connection:
+            connection.request("PUT", "/?denials", json.dumps(rules))
+            if (status := connection.getresponse().status) != 204:
+                raise SystemExit(f"the stand-in answered the rules {rules} with {status}")
 
     def measure_size(self) -> int:
         """Returns the total bytes of all objects."""

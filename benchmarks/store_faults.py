@@ -1,11 +1,12 @@
-"""Scenarios in which the object store is paused or slow."""
+"""Scenarios in which the object store is paused, slow or throttled."""
 
 import contextlib
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from bench_session import BenchSession, Json
+from bucket import Bucket
 from capacity import FILL_75_SETUP
 from local_array import OBJECT_STORE, LocalArray
 from results import Result
@@ -136,9 +137,58 @@ def measure_slow_store(request: Request) -> Iterator[Result]:
     yield Result(request.name, session.wait_for_report(), figures)
 
 
+def measure_change_rates(array: LocalArray, seconds: float) -> tuple[float, float]:
+    """Returns the successful and the failed PUT and DELETE requests per second of all nodes."""
+    with array.measure_counters("controller") as controllers, array.measure_counters("drive") as drives:
+        time.sleep(seconds)
+
+    def get_rate(name: str) -> float:
+        keys = [f'object_store_{name}_total{{method="{method}"}}' for method in ("PUT", "DELETE")]
+        return sum(counters[key] for counters in (controllers, drives) for key in keys) / seconds
+
+    return get_rate("requests") - get_rate("errors"), get_rate("errors")
+
+
+def get_epoch_sum(array: LocalArray) -> int:
+    return sum(shard["epoch"] for shard in array.get_status()["shards"])
+
+
+def define_throttling(description: str, make_rule: Callable[[float], dict[str, object]]) -> Scenario:
+    """`make_rule` gets the needed requests per second."""
+
+    def measure_throttling(request: Request) -> Iterator[Result]:
+        array, session = request.acquire_warm_array({}, Setup())
+        events = EventLog()
+        session.start_phase(request.make_options({"duration": "24h"}))
+        time.sleep(1)
+        needed_rate, _ = measure_change_rates(array, LEAD_IN_SECONDS)
+        epoch_sum, rule = get_epoch_sum(array), make_rule(needed_rate)
+        Bucket(array).set_rules([{"effect": "throttle"} | rule])
+        events.record_event("throttled")
+        time.sleep(1)
+        served_rate, rejected_rate = measure_change_rates(array, request.duration)
+        figures = {
+            "needed_per_s": round(needed_rate),
+            "allowed_per_s": rule.get("allowed_rate"),
+            "served_per_s": round(served_rate),
+            "rejected_per_s": round(rejected_rate),
+            "shard_moves": get_epoch_sum(array) - epoch_sum,
+        }
+        Bucket(array).set_rules([])
+        phase = session.end_phase()
+        yield Result(request.name, phase, figures | events.get_figures(phase))
+
+    return Scenario(description, measure_throttling)
+
+
 SCENARIOS = {
     "store-pause-5s": define_pause(5, 1),
     "store-pause-60s": define_pause(60, 20_000 / REFERENCE_RATE),
     "store-outage": Scenario("a pause that outlasts the logs at 75% fill, and SECONDS of recovery", measure_outage),
     "store-slow": Scenario("requests take 200 ms, and 1% take 3 s", measure_slow_store),
+    "store-throttled": define_throttling(
+        "the bucket allows 80% of the needed PUTs and DELETEs",
+        lambda needed_rate: {"operations": ["PUT", "DELETE"], "allowed_rate": round(0.8 * needed_rate)},
+    ),
+    "store-503": define_throttling("the bucket answers 30% of all requests with 503", lambda _: {"probability": 0.3}),
 }

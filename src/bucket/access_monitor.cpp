@@ -6,6 +6,7 @@
 #include "common/throttle.h"
 #include "format/object_keys.h"
 #include "io/retry.h"
+#include "io/throttling.h"
 
 namespace vdarray {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kProbeTimeout = 1300ms;
 // Applies while other requests succeed, because a probe can wait behind them on a saturated link.
 constexpr Duration kLoadedProbeTimeout = 4s;
+// Applies while the bucket throttles a probe and serves other requests. A rate limit can reject 9 attempts in 10.
+constexpr Duration kThrottledProbeTimeout = 20s;
 // Several attempts fit in kProbeTimeout, so a single slow or failed request is no failure.
 constexpr Duration kProbeRetryInterval = 400ms;
 constexpr size_t kProbePayloadSize = 16 * kKiB;  // Above a jumbo frame.
@@ -138,8 +141,12 @@ Task<> AccessMonitor::run_ticks() {
 bool AccessMonitor::is_overdue(const Probe& probe) const {
     if (!probe.pending_since || tick_time_ - *probe.pending_since < kProbeTimeout) return false;
     const auto is_recent = [this](std::optional<Duration> time) { return time && tick_time_ - *time < kProbeTimeout; };
-    if (!probe.error.ok() || std::ranges::none_of(probes_, is_recent, &Probe::request_success_time)) return true;
-    return tick_time_ - *probe.pending_since >= kLoadedProbeTimeout && !is_recent(probe.conclusive_success_time);
+    const bool has_recent_request = std::ranges::any_of(probes_, is_recent, &Probe::request_success_time);
+    // A bucket that throttles some requests and serves others is accessible, and no other node would do better.
+    const bool is_contended = is_throttled(probe.error) && (has_recent_request || is_recent(probe_success_time_));
+    if (!is_contended && (!probe.error.ok() || !has_recent_request)) return true;
+    const Duration timeout = is_contended ? kThrottledProbeTimeout : kLoadedProbeTimeout;
+    return tick_time_ - *probe.pending_since >= timeout && !is_recent(probe.conclusive_success_time);
 }
 
 Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
@@ -153,6 +160,7 @@ Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
     const Status status =
         is_rule_enabled(Rule::kProbeBucketAccess) ? co_await send_probe(operation, has_payload) : Status();
     if (!is_failure(status)) {
+        probe_success_time_ = tick_time_;
         if (has_payload || operation != ObjectOperation::kPut) probe.request_start_time.reset();
         const bool is_idle = operation != ObjectOperation::kGet && !probe.request_start_time;
         const Duration interval = is_idle ? idle_probe_interval_ : kProbeInterval;
@@ -206,7 +214,8 @@ void AccessMonitor::record_result(const RequestClass& request_class, const Statu
         return;
     }
     ++status_.error_count;
-    if (tick_time_ - latency <= last_probe_failure_time_) return;
+    // Throttling depends on the bucket's load, not on this node. The probes detect it if nothing is served.
+    if (is_throttled(status) || tick_time_ - latency <= last_probe_failure_time_) return;
     FailureStreak& streak = streaks_.try_emplace(request_class, FailureStreak{tick_time_ - latency}).first->second;
     streak.length = tick_time_ - streak.start_time;
     streak.expiry_time = tick_time_ + latency + kStreakLifetime;

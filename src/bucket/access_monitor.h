@@ -75,6 +75,7 @@ private:
     ArrayId array_id_ = 0;
     Duration tick_time_{};
     Duration last_probe_failure_time_ = Duration::min();
+    std::optional<Duration> probe_success_time_;  // Of any operation.
     std::array<Probe, kObjectOperations.size()> probes_;
     std::map<RequestClass, FailureStreak> streaks_;
     bool is_fail_fast_enabled_ = false;

@@ -20,7 +20,9 @@ Status create_array_from_file(const std::string& config_path) {
         fmt::print("encryption.key_file is not set, so it stores volume data in plaintext.\n");
     } else {
         fmt::print("It is encrypted with key {:016x}. A restore needs that key, so keep a copy of {} elsewhere.\n",
-                   compute_key_id(config->encryption.keys.back()), config->encryption.key_file);
+                   compute_key_id(config->encryption.keys.back()),
+                   config->encryption.key_command.empty() ? config->encryption.key_file
+                                                          : "the output of encryption.key_command");
     }
     return {};
 }

@@ -18,9 +18,11 @@ void print_addresses(const ClusterPlan& plan) {
     }
     print_table(table);
     const std::string& key_file = plan.config.encryption.key_file;
-    const std::string encryption = key_file.empty() ? "off; --set encryption.key_file=encryption.key turns it on"
-                                                    : fmt::format("a restart or a restore needs the key in {}",
-                                                                  (plan.directory / key_file).string());
+    const std::string encryption =
+        !plan.config.encryption.key_command.empty() ? "a restart or a restore needs the key of encryption.key_command"
+        : key_file.empty()
+            ? "off; --set encryption.key_file=encryption.key turns it on"
+            : fmt::format("a restart or a restore needs the key in {}", (plan.directory / key_file).string());
     fmt::print("\nAdmin token: {}\nEncryption:  {}\nStop with:   vdarray cluster down --directory {}\n",
                (plan.directory / plan.config.admin.token_file).string(), encryption, plan.directory.string());
 }

@@ -33,6 +33,7 @@ Result<bool> check_referenced_files(const Config& config, const std::filesystem:
                                                        {config.admin.token_file, check_secret},
                                                        {config.object_store.credentials_file, check_credentials},
                                                        {source.credentials_file, check_credentials},
+                                                       {config.object_store.web_identity_token_file, check_text},
                                                        {config.object_store.ca_file, check_text},
                                                        {source.ca_file, check_text},
                                                        {config.admin.tls_certificate_file, check_text},
@@ -51,6 +52,7 @@ Result<bool> check_referenced_files(const Config& config, const std::filesystem:
 
 // The file is absent on drives.
 Result<std::string> describe_key_file(const Config& config, const std::filesystem::path& directory) {
+    if (!config.encryption.key_command.empty()) return "Not checked: encryption.key_command, which is not run here.";
     if (config.encryption.key_file.empty())
         return "encryption.key_file is not set, so volume data is stored in plaintext.";
     const Result<KeyList> keys = read_key_file(directory / config.encryption.key_file);

@@ -48,6 +48,14 @@ void check_local_disk_setup(const Status& status) {
     spdlog::error("starting although the local disk is full or broken: {}", get_message(status));
 }
 
+// A key management service charges for each request and audits it, so a command runs less often than a file is read.
+Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
+    constexpr Duration kKeyCommandDelay = 9s;
+    if (!settings.key_command.empty()) co_await sleep_for(kKeyCommandDelay);
+    co_return co_await wait_for_blocking_call(
+        start_blocking_call([settings] { return read_configured_keys(settings); }));
+}
+
 [[noreturn]] void run_controller(Config config, const std::filesystem::path& config_path, ControllerIndex index) {
     apply_controller_defaults(config, index, detect_node_resources());
     NodeProcess process(config, config_path, config.controllers[index], *config.preallocation.controller_memory);
@@ -78,9 +86,7 @@ void check_local_disk_setup(const Status& status) {
         bulk_read_threads.push_back(process.add_bulk_read_thread(bulk_read_threads.size()).runtime);
     }
     const Runtime control = process.add_control_thread().runtime;
-    const auto read_keys = [path = config.encryption.key_file] {
-        return wait_for_blocking_call(start_blocking_call([path] { return read_key_file(path); }));
-    };
+    const auto read_keys = [settings = config.encryption] { return reload_keys(settings); };
     const auto node = make_controller_node({.config = config,
                                             .index = index,
                                             .control = control,

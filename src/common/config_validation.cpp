@@ -121,37 +121,16 @@ std::vector<NodePort> list_ports(const Config& /*config*/, const DriveNodeConfig
             {node.name + ".bulk_port", {node.host, node.bulk_port}}};
 }
 
-Status validate_endpoint(const std::string& endpoint, std::string_view table) {
-    // This comes first, because the later messages would print the password.
-    RETURN_IF_ERROR(require(endpoint.find('@') == std::string::npos,
-                            "{0}.endpoint must not contain user:password@; use {0}.credentials_file", table));
-    RETURN_IF_ERROR(require(endpoint.starts_with("http://") || endpoint.starts_with("https://"),
-                            "{}.endpoint is {:?}; it must start with https:// or http://", table, endpoint));
-    const std::string authority = endpoint.substr(endpoint.find("//") + 2);
-    return require(!authority.empty() && authority.find_first_of(":/?#") != 0,
-                   "{}.endpoint is {:?}; it must name a host, as in https://s3.example.com", table, endpoint);
-}
-
-Status validate_object_store(const Config::ObjectStore& settings) {
-    RETURN_IF_ERROR(require_value(settings.endpoint, "object_store.endpoint"));
-    RETURN_IF_ERROR(validate_endpoint(settings.endpoint, "object_store"));
-    RETURN_IF_ERROR(require_value(settings.bucket, "object_store.bucket"));
-    const std::string& encryption = settings.server_side_encryption;
-    RETURN_IF_ERROR(require(encryption.empty() || encryption == "AES256" || encryption == "aws:kms",
-                            "object_store.server_side_encryption is {:?}; it must be empty, AES256 or aws:kms",
-                            encryption));
-    return require(settings.kms_key_id.empty() || encryption == "aws:kms",
-                   "object_store.kms_key_id needs object_store.server_side_encryption = \"aws:kms\"");
-}
-
 Status validate_config(const Config& config) {
     RETURN_IF_ERROR(validate_name(config.array.name, "array.name"));
     RETURN_IF_ERROR(require_value(config.array.secret_file, "array.secret_file"));
     RETURN_IF_ERROR(require_value(config.admin.token_file, "admin.token_file"));
     RETURN_IF_ERROR(validate_object_store(config.object_store));
     if (const auto source = config.get_source_object_store()) {
-        RETURN_IF_ERROR(validate_endpoint(source->endpoint, "restore_source"));
+        RETURN_IF_ERROR(validate_object_store(*source, "restore_source"));
     }
+    RETURN_IF_ERROR(require(config.encryption.key_file.empty() || config.encryption.key_command.empty(),
+                            "encryption.key_file and encryption.key_command are both set; remove one"));
     RETURN_IF_ERROR(require(config.admin.tls_certificate_file.empty() == config.admin.tls_key_file.empty(),
                             "set both admin.tls_certificate_file and admin.tls_key_file, or neither"));
     RETURN_IF_ERROR(require(config.array.failure_timeout >= 2 * config.array.heartbeat_interval,

@@ -7,8 +7,8 @@
 namespace vdarray {
 
 Status validate_config(const Config& config);
-// The part of validate_config that concerns the bucket.
-Status validate_object_store(const Config::ObjectStore& settings);
+// The part of validate_config that concerns a bucket. Errors name the keys of `table`.
+Status validate_object_store(const Config::ObjectStore& settings, std::string_view table = "object_store");
 
 struct NodePort {
     std::string description;  // Names the node and the key.

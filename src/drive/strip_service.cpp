@@ -1,7 +1,7 @@
 #include "drive/strip_service.h"
 
+#include "bucket/request_policy.h"
 #include "drive/bucket_witness.h"
-#include "drive/hedged_object_store.h"
 #include "drive/object_verifier.h"
 #include "drive/repair_scheduler.h"
 #include "drive/strip_read_server.h"
@@ -34,7 +34,11 @@ public:
     LocalDiskService(const DriveOptions& options, BucketGuard& guard, ObjectStore& unprotected_store)
         : options_(options),
           guard_(guard),
-          runtime_(options.background),
+          // A drive does not know the bucket's generation, so only a controller may repeat a deletion.
+          request_policy_(options.background,
+                          {.has_immutable_keys = true,
+                           .can_repeat = [](ObjectOperation operation) { return operation == ObjectOperation::kPut; }}),
+          runtime_(options.background.replace_object_store(request_policy_)),
           metrics_{options.background.metrics},
           local_strips_(options.background.executor, options.local_disk, index_, metrics_,
                         options.config.drive.data_capacity),
@@ -46,8 +50,7 @@ public:
           repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
           scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
           object_verifier_(runtime_, index_, reconciler_, pacer_),
-          hedged_store_(runtime_),
-          write_server_(runtime_.replace_object_store(hedged_store_), index_, local_strips_, metrics_),
+          write_server_(runtime_, index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_reader, local_strips_.get_overflow(),
                             TrafficClass::kLowLatency, std::bind_front(&LocalDiskService::post_reports, this)),
           background_reads_(options.background.executor, options.local_disk, local_strips_.get_overflow(),
@@ -258,6 +261,7 @@ private:
 
     const DriveOptions& options_;
     BucketGuard& guard_;
+    RequestPolicy request_policy_;
     Runtime runtime_;  // Of the background thread, protected by `guard_`.
     ArrayId array_id_ = 0;
     SharedStatus status_;
@@ -272,7 +276,6 @@ private:
     StripRepair repair_;
     RepairScheduler scheduler_;
     ObjectVerifier object_verifier_;
-    HedgedObjectStore hedged_store_;
     StripWriteServer write_server_;
     StripReadServer foreground_reads_;
     StripReadServer background_reads_;

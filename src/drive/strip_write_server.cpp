@@ -31,7 +31,7 @@ Task<Status> StripWriteServer::store_and_upload(StripKey key, Buffer strip) {
     if (index_.is_dead(key)) {
         co_return make_error(StatusCode::kAborted, "strip {} has been deleted", format_object_key(key));
     }
-    Future<Status> upload = upload_store_.put_object(format_object_key(key), strip);
+    Future<Status> upload = object_store_.put_object(format_object_key(key), strip);
     co_await wait_for_space(strip.size());
     // A strip that the disk does not store becomes missing, and is refilled when the disk can take it.
     std::ignore = co_await local_strips_.write_strip(key, strip);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "bucket/repeating_object_store.h"
 #include "drive/local_strips.h"
 #include "rpc/channel.h"
 
@@ -10,11 +9,7 @@ namespace vdarray {
 class StripWriteServer {
 public:
     StripWriteServer(const Runtime& runtime, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics)
-        : object_store_(runtime.object_store),
-          upload_store_(runtime),
-          index_(index),
-          local_strips_(local_strips),
-          metrics_(metrics) {}
+        : object_store_(runtime.object_store), index_(index), local_strips_(local_strips), metrics_(metrics) {}
 
     Task<Status> write_strip(StripKey key, Buffer strip);
     Task<Status> delete_strips(std::vector<StripKey> keys);
@@ -25,7 +20,6 @@ private:
     Task<Status> delete_strip(StripKey key);
 
     ObjectStore& object_store_;
-    RepeatingObjectStore upload_store_;
     StripIndex& index_;
     LocalStrips& local_strips_;
     StripMetrics& metrics_;

@@ -11,6 +11,7 @@
 
 #include "common/bytes.h"
 #include "common/files.h"
+#include "common/shell_command.h"
 
 namespace vdarray {
 namespace {
@@ -69,6 +70,15 @@ Result<KeyList> read_key_file(const std::filesystem::path& path) {
     Result<KeyList> keys = read_keys(path);
     if (keys.ok()) return keys;
     return make_error(keys.status().code(), "encryption.key_file {}: {}", std::filesystem::absolute(path).string(),
+                      get_message(keys.status()));
+}
+
+Result<KeyList> read_configured_keys(const Config::Encryption& settings) {
+    if (settings.key_command.empty()) return read_key_file(settings.key_file);
+    const Result<std::string> output = read_command_output(settings.key_command);
+    Result<KeyList> keys = output.ok() ? parse_key_file(*output) : output.status();
+    if (keys.ok()) return keys;
+    return make_error(keys.status().code(), "{}encryption.key_command: {}", output.ok() ? "the output of " : "",
                       get_message(keys.status()));
 }
 

@@ -13,6 +13,8 @@ namespace vdarray {
 Result<KeyList> parse_key_file(const std::string& text);
 // Blocks.
 Result<KeyList> read_key_file(const std::filesystem::path& path);
+// From key_file or key_command, one of which must be set. Blocks.
+Result<KeyList> read_configured_keys(const Config::Encryption& settings);
 
 KeyId compute_key_id(const EncryptionKey& key);
 std::vector<KeyId> compute_key_ids(const KeyList& keys);

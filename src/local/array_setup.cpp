@@ -1,6 +1,7 @@
 #include "local/array_setup.h"
 
 #include "bucket/bucket_check.h"
+#include "bucket/request_policy.h"
 #include "common/config_file.h"
 #include "common/files.h"
 #include "controller/control_plane/array_format.h"
@@ -27,8 +28,13 @@ Result<T> run_with_runtime(const Config& config, absl::FunctionRef<Task<Result<T
     Result<std::unique_ptr<ObjectStore>> source = nullptr;
     if (const auto settings = config.get_source_object_store()) source = make_s3_client(reactor, *settings, metrics);
     RETURN_IF_ERROR(source.status());
-    return reactor.run_until_complete(
-        start_operation({reactor, reactor.get_network(), **object_store, random, metrics, source->get()}));
+    Runtime runtime{reactor, reactor.get_network(), **object_store, random, metrics};
+    RequestPolicy policy(runtime, get_command_request_options());
+    std::optional<RequestPolicy> source_policy;
+    if (*source)
+        runtime.source_object_store =
+            &source_policy.emplace(runtime.replace_object_store(**source), get_command_request_options());
+    return reactor.run_until_complete(start_operation(runtime.replace_object_store(policy)));
 }
 
 Result<Config> load_config_and_enter_directory(const std::filesystem::path& path,
@@ -79,8 +85,8 @@ Task<Result<Unit>> convert_to_result(Task<Status> task) {
 }
 
 Result<Config> load_encryption_keys(Result<Config> config) {
-    if (!config.ok() || config->encryption.key_file.empty()) return config;
-    const Result<KeyList> keys = read_key_file(config->encryption.key_file);
+    if (!config.ok() || !config->encryption.is_enabled()) return config;
+    const Result<KeyList> keys = read_configured_keys(config->encryption);
     RETURN_IF_ERROR(keys.status());
     config->encryption.keys = *keys;
     return config;

@@ -28,6 +28,11 @@ std::string make_etag_header(uint64_t object_size) { return fmt::format("ETag: \
 
 ObjectResponse make_denial_response(DenialEffect effect) {
     if (effect == DenialEffect::kHang) return {.is_withheld = true};
+    if (effect == DenialEffect::kThrottle) return make_error_response(503, "SlowDown", "a rule throttles this request");
+    if (effect == DenialEffect::kRequireChecksum)
+        return make_error_response(400, "InvalidRequest", "a rule requires a checksum that matches the body");
+    if (effect == DenialEffect::kLimitVersions)
+        return make_error_response(400, "MaxVersionsExceeded", "a rule limits the versions of this key");
     return effect == DenialEffect::kExpire
                ? make_error_response(400, "ExpiredToken", "a rule expires these credentials")
                : make_error_response(403, "AccessDenied", "a rule denies this request");
@@ -86,8 +91,13 @@ Result<ObjectResponse> ObjectApi::execute_object_request(const ObjectRequest& re
     const ObjectOperation operation = request.method == "PUT"      ? ObjectOperation::kPut
                                       : request.method == "DELETE" ? ObjectOperation::kDelete
                                                                    : ObjectOperation::kGet;
-    if (const auto effect = denials_.find_effect(request.access_key_id, operation, key))
-        return make_denial_response(*effect);
+    const ObjectAccess access{.access_key_id = request.access_key_id,
+                              .operation = operation,
+                              .key = key,
+                              .body = request.upload.ok() ? ByteSpan(request.upload->body) : ByteSpan(),
+                              .crc32c = request.crc32c,
+                              .md5 = request.md5};
+    if (const auto effect = denials_.find_effect(access)) return make_denial_response(*effect);
     if (request.method == "PUT") {
         RETURN_IF_ERROR(request.upload.status());
         RETURN_IF_ERROR(directory_.commit_upload(key, *request.upload));
@@ -111,7 +121,8 @@ ObjectResponse ObjectApi::delete_objects(const ObjectRequest& request) const {
     std::string errors;
     for (const pugi::xml_node object : document.child("Delete").children("Object")) {
         const std::string key = object.child_value("Key");
-        const auto effect = denials_.find_effect(request.access_key_id, ObjectOperation::kDelete, key);
+        const auto effect = denials_.find_effect(
+            {request.access_key_id, ObjectOperation::kDelete, key, !object.previous_sibling("Object")});
         if (effect && effect != DenialEffect::kDeny) return make_denial_response(*effect);
         if (!effect && (!ObjectDirectory::is_valid_key(key) || directory_.delete_object(key).ok())) continue;
         errors += fmt::format("<Error><Key>{}</Key><Code>{}</Code></Error>", escape_xml(key),
@@ -128,7 +139,7 @@ ObjectResponse ObjectApi::list_objects(const ObjectRequest& request, const std::
         parameters[name] = decode_url_component(absl::StrReplaceAll(value, {{"+", " "}}));
     }
     const std::string& prefix = parameters["prefix"];
-    if (const auto effect = denials_.find_effect(request.access_key_id, ObjectOperation::kList, prefix))
+    if (const auto effect = denials_.find_effect({request.access_key_id, ObjectOperation::kList, prefix}))
         return make_denial_response(*effect);
     std::string start_after = parameters["start-after"];
     if (parameters.contains("continuation-token") &&

@@ -12,6 +12,8 @@ struct ObjectRequest {
     std::string target;         // The path and the query.
     std::string range;          // The value of the Range header.
     std::string access_key_id;  // Empty if the request is unsigned.
+    std::string crc32c;         // The value of x-amz-checksum-crc32c.
+    std::string md5;            // The value of Content-MD5.
     // The destination of the body of a PUT or POST, or the reason why there is none.
     Result<ObjectDirectory::Upload> upload = absl::InvalidArgumentError("Content-Length is missing");
 

@@ -80,6 +80,8 @@ void ObjectSession::start_body() {
     request_.method = http_method_str(static_cast<http_method>(parser_.method));
     std::map<std::string, std::string> headers = headers_.take_headers();
     request_.range = headers["range"];
+    request_.crc32c = headers["x-amz-checksum-crc32c"];
+    request_.md5 = headers["content-md5"];
     request_.access_key_id = parse_access_key_id(headers["authorization"]);
     if (headers.contains("expect")) connection_->send_copy(get_text_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
     const bool is_put = parser_.method == HTTP_PUT;

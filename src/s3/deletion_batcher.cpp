@@ -1,12 +1,10 @@
 #include "s3/deletion_batcher.h"
 
-#include <absl/strings/escaping.h>
-#include <openssl/evp.h>
-
 #include <algorithm>
-#include <array>
 
 #include "common/bytes.h"
+#include "io/throttling.h"
+#include "s3/payload_checksum.h"
 #include "s3/s3_response.h"
 
 namespace vdarray {
@@ -14,13 +12,6 @@ namespace {
 
 constexpr size_t kMaxKeyCount = 1000;  // The limit of DeleteObjects.
 constexpr int kMaxRefusalCount = 3;
-
-std::string compute_content_md5(ByteSpan body) {
-    std::array<uint8_t, EVP_MAX_MD_SIZE> digest{};
-    unsigned size = 0;
-    EVP_Digest(body.data(), body.size(), digest.data(), &size, EVP_md5(), nullptr);
-    return absl::Base64Escape({reinterpret_cast<const char*>(digest.data()), size});
-}
 
 }  // namespace
 
@@ -39,10 +30,13 @@ void DeletionBatcher::start_batch() {
 Task<> DeletionBatcher::run_batch(std::vector<Deletion> deletions) {
     const Clock& clock = tasks_.get_executor();
     const bool is_batched = deletions.size() > 1 && clock.get_time() >= batch_resume_time_;
-    if (is_batched && co_await delete_together(deletions)) {
-        refusal_count_ = 0;
-        for (const Deletion& deletion : deletions) deletion.result.set_value();
-        co_return;
+    if (is_batched) {
+        const Status status = co_await delete_together(deletions);
+        if (status.ok()) refusal_count_ = 0;
+        if (status.ok() || is_throttled(status)) {
+            for (const Deletion& deletion : deletions) deletion.result.set_value(status);
+            co_return;
+        }
     }
     std::vector<Task<bool>> tasks;
     tasks.reserve(deletions.size());
@@ -53,14 +47,15 @@ Task<> DeletionBatcher::run_batch(std::vector<Deletion> deletions) {
 }
 
 // The characters of a key need no escaping in XML.
-Task<bool> DeletionBatcher::delete_together(const std::vector<Deletion>& deletions) {
+Task<Status> DeletionBatcher::delete_together(const std::vector<Deletion>& deletions) {
     std::string document = "<Delete><Quiet>true</Quiet>";
     for (const Deletion& deletion : deletions) document += "<Object><Key>" + deletion.key + "</Key></Object>";
     document += "</Delete>";
     const Buffer body = Buffer::copy_from(get_text_bytes(document));
     HttpRequest request{"POST", bucket_url_ + "?delete=", {{"content-md5", compute_content_md5(body)}}, body};
     const Result<Buffer> response = co_await send_request_(std::move(request));
-    co_return response.ok() && is_deletion_complete(*response);
+    CO_RETURN_IF_ERROR(response.status());
+    co_return is_deletion_complete(*response) ? Status() : absl::UnavailableError("the response is no DeleteResult");
 }
 
 Task<bool> DeletionBatcher::delete_singly(Deletion deletion) {

@@ -8,7 +8,8 @@
 namespace vdarray {
 
 // Combines the deletions of one iteration of the executor into DeleteObjects requests. The keys of a failed request are
-// deleted one by one, and a server that keeps refusing the request is sent it only after each kRetryInterval.
+// deleted one by one unless it was throttled, and a server that keeps refusing the request is sent it only after each
+// kRetryInterval.
 class DeletionBatcher {
 public:
     static constexpr Duration kRetryInterval = 1min;
@@ -33,7 +34,7 @@ private:
 
     void start_batch();
     Task<> run_batch(std::vector<Deletion> deletions);
-    Task<bool> delete_together(const std::vector<Deletion>& deletions);
+    Task<Status> delete_together(const std::vector<Deletion>& deletions);
     Task<bool> delete_singly(Deletion deletion);
 
     const std::string bucket_url_;

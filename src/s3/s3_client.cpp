@@ -10,14 +10,15 @@
 #include <set>
 
 #include "common/config_validation.h"
-#include "io/blocking_call.h"
 #include "io/bucket_setting_gauges.h"
 #include "io/retry.h"
 #include "io/route_check.h"
 #include "io/system_random.h"
-#include "s3/credentials.h"
+#include "s3/credential_provider.h"
+#include "s3/credential_sources.h"
 #include "s3/deletion_batcher.h"
 #include "s3/http_client.h"
+#include "s3/payload_checksum.h"
 #include "s3/request_signature.h"
 #include "s3/s3_response.h"
 #include "s3/url_encoding.h"
@@ -25,7 +26,6 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kCredentialsReadTimeout = 1s;
 constexpr Duration kStartUpCheckTimeout = 1s;
 constexpr Duration kExpirationCheckInterval = 30s;
 
@@ -47,13 +47,10 @@ struct MethodMetrics {
 class S3Client final : public ObjectStore {
 public:
     S3Client(Reactor& reactor, const Config::ObjectStore& config, std::unique_ptr<HttpClient> http_client,
-             S3Credentials credentials, Duration credentials_reload_interval, Metrics& metrics)
-        : reactor_(reactor),
-          config_(config),
+             std::unique_ptr<CredentialProvider> credential_provider, Metrics& metrics)
+        : config_(config),
           bucket_url_(std::string(absl::StripSuffix(config.endpoint, "/")) + '/' + config.bucket),
-          credentials_(std::move(credentials)),
-          credentials_reload_interval_(credentials_reload_interval),
-          credentials_time_(reactor.get_time()),
+          credential_provider_(std::move(credential_provider)),
           registry_(metrics),
           http_client_(std::move(http_client)),
           deletions_(reactor, bucket_url_, [this](HttpRequest request) { return run_deletion(std::move(request)); }),
@@ -84,11 +81,26 @@ private:
         if (!config_.kms_key_id.empty()) {
             request.headers["x-amz-server-side-encryption-aws-kms-key-id"] = config_.kms_key_id;
         }
-        const Result<HttpResponse> response = co_await send_request(ObjectOperation::kPut, std::move(request));
+        const Result<HttpResponse> response = co_await send_upload(std::move(request));
         CO_RETURN_IF_ERROR(response.status());
         record_bucket_settings(key, *response);
         if (!response->headers.contains("etag")) co_return co_await confirm_object(ObjectOperation::kPut, key, size);
         co_return Status();
+    }
+
+    // S3 requires a checksum under Object Lock. A service that rejects the CRC32C headers gets the slower MD5.
+    Task<Result<HttpResponse>> send_upload(HttpRequest request) {
+        if (!needs_md5_) {
+            HttpRequest crc_request = request;
+            crc_request.headers["x-amz-sdk-checksum-algorithm"] = "CRC32C";
+            crc_request.headers["x-amz-checksum-crc32c"] = compute_crc32c_header(request.body);
+            Result<HttpResponse> response = co_await send_request(ObjectOperation::kPut, std::move(crc_request));
+            if (!is_checksum_unsupported(response.status())) co_return response;
+        }
+        request.headers["content-md5"] = compute_content_md5(request.body);
+        Result<HttpResponse> response = co_await send_request(ObjectOperation::kPut, std::move(request));
+        needs_md5_ |= response.ok();
+        co_return response;
     }
 
     // The headers need no permission to read the bucket's configuration, and reflect the filters of its rules.
@@ -214,10 +226,13 @@ private:
             --active_count_;
             request_finished_.notify_all();
         };
-        if (reactor_.get_time() - credentials_time_ >= credentials_reload_interval_) co_await reload_credentials();
+        Result<S3Credentials> credentials = co_await credential_provider_->get_credentials();
+        if (!credentials.ok()) co_return record_error(operation, request.url, credentials.status());
+        credentials_ = *std::move(credentials);
         Result<HttpResponse> response = co_await sign_and_send(operation, request);
         if (response.ok() && adopt_server_time(*response)) response = co_await sign_and_send(operation, request);
         const Status status = response.ok() ? check_response(operation, *response) : response.status();
+        if (absl::IsPermissionDenied(status)) credential_provider_->request_renewal();
         if (!status.ok()) co_return record_error(operation, request.url, status);
         get_metrics(operation).bytes.Increment(static_cast<double>(request.body.size() + response->body.size()));
         co_return response;
@@ -266,28 +281,10 @@ private:
         return make_error(error.code(), "{} {}: {}", get_name(operation), target, get_message(error));
     }
 
-    // If the file system hangs, the next reload waits for the same read.
-    Task<> reload_credentials() {
-        credentials_time_ = reactor_.get_time();
-        if (!credentials_read_.valid()) {
-            credentials_read_ =
-                start_blocking_call([path = config_.credentials_file] { return load_s3_credentials(path); });
-        }
-        const Result<S3Credentials> loaded =
-            (co_await await_with_timeout(wait_for_blocking_call(credentials_read_), kCredentialsReadTimeout))
-                .value_or(absl::DeadlineExceededError("the read of the credentials file does not return"));
-        if (!absl::IsDeadlineExceeded(loaded.status())) credentials_read_ = {};
-        if (!loaded.ok()) co_return spdlog::warn("keeping the previous credentials: {}", get_message(loaded.status()));
-        credentials_ = *loaded;
-    }
-
-    Reactor& reactor_;
     const Config::ObjectStore config_;
     const std::string bucket_url_;
     S3Credentials credentials_;
-    const Duration credentials_reload_interval_;
-    Instant credentials_time_;
-    std::shared_future<Result<S3Credentials>> credentials_read_;
+    const std::unique_ptr<CredentialProvider> credential_provider_;
     std::time_t clock_offset_ = 0;  // The server's time minus this node's, once the server has rejected the latter.
     std::vector<MethodMetrics> metrics_;  // By ObjectOperation.
     Metrics& registry_;
@@ -296,6 +293,7 @@ private:
     SystemRandom random_;
     const std::unique_ptr<HttpClient> http_client_;
     std::shared_ptr<const SharedRouteCheck> route_check_;
+    bool needs_md5_ = false;
     size_t active_count_ = 0;
     Condition request_finished_;
     DeletionBatcher deletions_;
@@ -309,21 +307,29 @@ Result<std::unique_ptr<ObjectStore>> make_client(Reactor& reactor, const Config:
     RETURN_IF_ERROR(credentials.status());
     Result<std::unique_ptr<HttpClient>> http_client = make_http_client(reactor.get_network(), config);
     RETURN_IF_ERROR(http_client.status());
-    return std::make_unique<S3Client>(reactor, config, *std::move(http_client), std::move(*credentials),
-                                      credentials_reload_interval, metrics);
+    std::unique_ptr<CredentialProvider> provider =
+        has_temporary_credentials(config)
+            ? make_temporary_credential_provider(config)
+            : make_file_credential_provider(reactor, config.credentials_file, *std::move(credentials),
+                                            credentials_reload_interval);
+    return std::make_unique<S3Client>(reactor, config, *std::move(http_client), std::move(provider), metrics);
+}
+
+// A configured source of temporary credentials overrides the environment.
+Result<S3Credentials> load_static_credentials(const Config::ObjectStore& config) {
+    return has_temporary_credentials(config) ? S3Credentials{} : load_s3_credentials(config.credentials_file);
 }
 
 }  // namespace
 
 Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
                                                     Metrics& metrics, Duration credentials_reload_interval) {
-    return make_client(reactor, config, metrics, load_s3_credentials(config.credentials_file),
-                       credentials_reload_interval);
+    return make_client(reactor, config, metrics, load_static_credentials(config), credentials_reload_interval);
 }
 
 Result<std::unique_ptr<ObjectStore>> make_source_s3_client(Reactor& reactor, const Config::ObjectStore& config,
                                                            Metrics& metrics) {
-    Result<S3Credentials> credentials = load_s3_credentials(config.credentials_file);
+    Result<S3Credentials> credentials = load_static_credentials(config);
     if (absl::IsNotFound(credentials.status())) {
         spdlog::warn("[restore_source] has no credentials: {}; remove that table if the source is no longer needed",
                      get_message(credentials.status()));
@@ -346,13 +352,14 @@ Status check_bucket_access(const Config::ObjectStore& config) {
                                                config.endpoint, kStartUpCheckTimeout / 1ms);
     // A policy can limit valid credentials to a prefix, and both it and an expired token can change without a restart.
     // MinIO forgets the access key of an expired token.
-    const S3Credentials credentials = load_s3_credentials(config.credentials_file).value_or(S3Credentials{});
+    const S3Credentials credentials = load_static_credentials(config).value_or(S3Credentials{});
+    const bool is_temporary = has_temporary_credentials(config);
     const auto has_text = [&](const char* text) { return absl::StrContains(status.message(), text); };
     // A response without an S3 error code can be that of a proxy whose servers are down.
-    const bool is_tolerated = absl::IsUnavailable(status) || has_text(" with an unexpected body") ||
-                              has_text(" ExpiredToken") ||
-                              (!credentials.session_token.empty() && has_text(" InvalidAccessKeyId")) ||
-                              (!credentials.access_key_id.empty() && has_text(" AccessDenied"));
+    const bool is_tolerated =
+        absl::IsUnavailable(status) || has_text(" with an unexpected body") || has_text(" ExpiredToken") ||
+        ((is_temporary || !credentials.session_token.empty()) && has_text(" InvalidAccessKeyId")) ||
+        ((is_temporary || !credentials.access_key_id.empty()) && has_text(" AccessDenied"));
     if (is_tolerated) spdlog::warn("continuing although the object store check failed: {}", get_message(status));
     if (status.ok() || is_tolerated) return {};
     if (absl::StrContains(status.message(), "RequestTimeTooSkewed")) {
@@ -362,8 +369,12 @@ Status check_bucket_access(const Config::ObjectStore& config) {
     if (absl::IsPermissionDenied(status)) {
         return make_error(status.code(),
                           "the object store rejected the credentials for bucket \"{}\". Check "
-                          "object_store.credentials_file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. {}",
-                          config.bucket, get_message(status));
+                          "{}. {}",
+                          config.bucket,
+                          is_temporary
+                              ? "their source in [object_store]"
+                              : "object_store.credentials_file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+                          get_message(status));
     }
     return make_error(status.code(),
                       "cannot use bucket \"{}\". Create it, or check the keys endpoint, bucket, region and ca_file of "

@@ -1,4 +1,4 @@
-// The S3 implementation of ObjectStore. Credentials come from object_store.credentials_file, or else from the AWS
+// The S3 implementation of ObjectStore. Credentials come from the source in the settings, or else from the AWS
 // environment variables. Without any, requests are unsigned.
 #pragma once
 

@@ -63,7 +63,8 @@ StatusCode classify_error(ObjectOperation operation, int status_code, std::strin
     const bool is_transient = status_code >= 500 || status_code / 100 == 2 || status_code == 302 ||
                               status_code == 307 || status_code == 408 || status_code == 409 || status_code == 429 ||
                               error_code == "RequestTimeout" || error_code == "IncompleteBody" ||
-                              error_code == "BadDigest" || error_code.ends_with("ThrottlingException");
+                              error_code == "BadDigest" || error_code == "XAmzContentChecksumMismatch" ||
+                              error_code.ends_with("ThrottlingException");
     return is_transient ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition;
 }
 

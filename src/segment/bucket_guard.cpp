@@ -5,6 +5,7 @@
 
 #include "common/mutation.h"
 #include "io/async.h"
+#include "io/throttling.h"
 
 namespace vdarray {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kStripCheckLifetime = 1s;
 constexpr Duration kMaxCheckDelay = 20ms;
 constexpr int kMaxCheckAttemptCount = 3;  // A failed check discards a whole upload.
 constexpr Duration kCheckRetryTimeout = 1s;
+constexpr Duration kThrottledCheckDelay = 25ms;
 
 class GuardedObjectStore final : public ObjectStore {
 public:
@@ -94,9 +96,14 @@ private:
         const Clock& clock = requests_.get_executor();
         const Instant retry_deadline = clock.get_time() + kCheckRetryTimeout;
         Result<Buffer> beacon;
-        for (int attempt_count = 0; attempt_count < kMaxCheckAttemptCount; ++attempt_count) {
+        for (int failure_count = 0; failure_count < kMaxCheckAttemptCount;) {
             beacon = co_await target_.get_object(check.key, std::nullopt);
             if (!absl::IsUnavailable(beacon.status()) || clock.get_time() >= retry_deadline) break;
+            if (is_throttled(beacon.status())) {
+                co_await sleep_for(kThrottledCheckDelay);
+            } else {
+                ++failure_count;
+            }
         }
         const Status status = check.check_object(beacon);
         if (!status.ok()) strip_check_expiry_time_ = Instant::min();

@@ -90,6 +90,9 @@ class MinioServer:
     def create_bucket(self, bucket):
         """Returns the settings of an array that uses the new bucket."""
         self.s3.create_bucket(Bucket=bucket)
+        return self.get_settings(bucket)
+
+    def get_settings(self, bucket):
         return {"object_store.endpoint": self.endpoint, "object_store.bucket": bucket,
                 "object_store.ca_file": self.ca_file, "store.flush_age": "200ms"}
 
@@ -246,3 +249,12 @@ def test_wrong_setting_is_reported_at_start_up(minio, make_cluster, environment_
     for text in expected_texts:
         assert text in message
     assert os.environ["AWS_SECRET_ACCESS_KEY"] not in message
+
+
+def test_bucket_with_object_lock_accepts_the_checksums(minio, make_cluster, environment_credentials):
+    minio.s3.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
+    retention = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}}
+    minio.s3.put_object_lock_configuration(Bucket="locked", ObjectLockConfiguration=retention)
+    write_and_flush_volume(make_cluster().start(minio.get_settings("locked")))
+    strip = minio.s3.head_object(Bucket="locked", Key=minio.list_strip_keys("locked")[0], ChecksumMode="ENABLED")
+    assert strip["ObjectLockMode"] == "GOVERNANCE" and strip["ChecksumCRC32C"]

@@ -360,7 +360,7 @@ Task<> BucketVerifier::wait_for_beacon_loss(ArrayId array_id) {
 Task<bool> BucketVerifier::put_object(std::string key, Buffer data, bool must_repeat) {
     // The runtime's store repeats every unanswered PUT until the controller is verified.
     const bool is_verified = guard_.get_identity() == BucketIdentity::kVerified;
-    ObjectStore& store = must_repeat && is_verified ? repeating_store_ : runtime_.object_store;
+    ObjectStore& store = must_repeat && is_verified ? repeating_policy_ : runtime_.object_store;
     const Status status = co_await store.put_object(std::move(key), std::move(data));
     guard_.set_beacon_error(status);
     co_return status.ok();

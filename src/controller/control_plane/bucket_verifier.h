@@ -5,7 +5,7 @@
 // was written after its connection was opened, so no copy of the bucket from before its start can pass.
 #pragma once
 
-#include "bucket/repeating_object_store.h"
+#include "bucket/request_policy.h"
 #include "controller/control_plane/catalog_service.h"
 #include "controller/control_plane/fork_detector.h"
 #include "segment/bucket_guard.h"
@@ -57,7 +57,7 @@ private:
     Connections get_connections() const;
 
     Runtime runtime_;
-    RepeatingObjectStore repeating_store_{runtime_};
+    RequestPolicy repeating_policy_{runtime_};
     const std::string location_;
     const Duration heartbeat_interval_;
     const ControllerIndex index_;

@@ -1,6 +1,6 @@
 #include "controller/control_plane/controller_node.h"
 
-#include "bucket/repeating_object_store.h"
+#include "bucket/request_policy.h"
 #include "controller/control_plane/catalog_enforcement.h"
 #include "controller/control_plane/control_service.h"
 
@@ -115,18 +115,20 @@ private:
 
     Runtime wrap_runtime(const Runtime& runtime) {
         const Runtime observed = bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime));
-        return observed.replace_object_store(repeating_stores_.emplace_back(observed));
+        return observed.replace_object_store(request_policies_.emplace_back(observed));
     }
     // A late token looks like a rollback, and only an unverified controller's flush waits for one.
     ObjectStore& make_token_store(const Runtime& runtime) {
-        return repeating_stores_.emplace_back(
-            runtime, [this] { return bucket_guard_.get_identity() != BucketIdentity::kVerified; });
+        return request_policies_.emplace_back(
+            runtime, RequestPolicyOptions{.can_repeat = [this](ObjectOperation operation) {
+                return operation != ObjectOperation::kPut || bucket_guard_.get_identity() != BucketIdentity::kVerified;
+            }});
     }
 
     std::shared_ptr<NodeDirectory> directory_;
     BucketGuard bucket_guard_;
     AccessMonitor bucket_access_;
-    std::deque<RepeatingObjectStore> repeating_stores_;
+    std::deque<RequestPolicy> request_policies_;
     KeyManager keys_;
     TaskScope control_tasks_;
     WorkerContext context_;

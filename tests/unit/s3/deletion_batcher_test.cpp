@@ -49,8 +49,16 @@ TEST_F(DeletionBatcherTest, ServerWithoutDeleteObjectsGetsSingleDeletions) {
     EXPECT_THAT(methods, ElementsAre("DELETE", "DELETE"));
 }
 
+TEST_F(DeletionBatcherTest, ThrottledBatchIsNotSplit) {
+    batch_response = absl::UnavailableError("HTTP 503 SlowDown");
+    for (int round = 0; round < 5; ++round) {
+        EXPECT_THAT(delete_two_objects(), Each(batch_response.status()));
+        EXPECT_THAT(methods, ElementsAre("POST"));
+    }
+}
+
 TEST_F(DeletionBatcherTest, BatchingResumesAfterTemporaryRefusals) {
-    const Result<Buffer> successful_response = std::exchange(batch_response, absl::UnavailableError("HTTP 503"));
+    const Result<Buffer> successful_response = std::exchange(batch_response, absl::UnavailableError("HTTP 500"));
     for (int round = 0; round < 5; ++round) delete_two_objects();
     simulation.run_for(DeletionBatcher::kRetryInterval);
     EXPECT_THAT(delete_two_objects(), Each(Status()));

@@ -219,6 +219,15 @@ TEST_F(S3ProtocolTest, StartUpCheckToleratesAnUnknownAccessKeyOnlyWithASessionTo
     EXPECT_THAT(get_message(run_start_up_check()), HasSubstr("rejected the credentials"));
 }
 
+TEST_F(S3ProtocolTest, ServerWithoutCrc32cGetsMd5) {
+    first_responses = {make_response(501, "<Error><Code>NotImplemented</Code></Error>")};
+    set_response(200, "");
+    ASSERT_EQ(wait_for_result(client->put_object("a", {})), Status());
+    EXPECT_THAT(std::exchange(request, ""), HasSubstr("x-amz-checksum-crc32c: AAAAAA=="));
+    ASSERT_EQ(wait_for_result(client->put_object("a", {})), Status());
+    EXPECT_THAT(request, AllOf(HasSubstr("content-md5: 1B2M2Y8AsgTpgAmY7PhCfg=="), testing::Not(HasSubstr("crc32c"))));
+}
+
 TEST_F(S3ProtocolTest, ChunkedBodyIsAcceptedOnlyWhenComplete) {
     response =
         "HTTP/1.1 200 OK\r\nETag: 1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n5\r\nbcdef\r\n";
