@@ -215,7 +215,7 @@ void BlockMap::evict_items(std::span<const RunPointer> runs, size_t max_count) {
         const bool is_page = pages_.size > capacity / kMinPageShareDivisor;
         const CacheItem item = is_page ? pages_.pop_item() : partitions_.pop_item();
         const RunPointer run = item.run.lock();
-        if (!run) continue;
+        if (!run || run->cached_partitions.empty()) continue;  // See Manifest::dispose_retired_runs.
         std::shared_ptr<Partition>& partition = run->cached_partitions[item.partition_index];
         if (!is_page) {
             partition.reset();

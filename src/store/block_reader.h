@@ -12,6 +12,7 @@ class BlockReader {
 public:
     BlockReader(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buffer, LogReplay& replay,
                 Manifest& manifest);
+    ~BlockReader() { jobs_.dispose_value(std::move(map_)); }
 
     // Fills the missing sectors of `images`, which are parallel to `keys`, as of `last_sequence`, after which no record
     // is in the manifest yet. An image stays unchanged if it is unreadable, or if the task is cancelled first.

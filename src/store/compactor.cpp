@@ -35,6 +35,7 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       deleter_(deleter),
       shard_(options.address.shard),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
+      combines_small_segments_(options.config.injection.flush_block_count == 0),
       max_step_block_count_(std::max(options.config.store.collection_step_size / kBlockSize, segment_block_capacity_)),
       write_buffer_size_(options.config.controller.write_buffer_size),
       heartbeat_interval_(options.config.array.heartbeat_interval),
@@ -161,7 +162,7 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
                             .is_cooldown_over = now >= cooldown_end_time_,
                             .jitter = jitter_,
                             .start_draw = start_draw_,
-                            .small_segment_count = count_small_segments(runs),
+                            .small_segment_count = combines_small_segments_ ? count_small_segments(runs) : 0,
                             .bytes_to_move = has_all_runs ? rebalancer_.get_bytes_to_move(now) : DriveGroupBytes(),
                             .bytes_flushed_during_pass = bytes_flushed_during_pass_,
                             .bytes_flushed_during_deletion = bytes_flushed_during_deletion,
@@ -314,9 +315,9 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     unreadable_segments_ = std::move(output->unreadable_segments);
 }
 
-Status Compactor::install_output(RunList inputs, MergeOutput output) {
+Status Compactor::install_output(const RunList& inputs, MergeOutput output) {
     RETURN_IF_ERROR(manifest_.replace_runs(inputs, output));
-    deleter_.schedule_deletion(std::move(output.released_segments), std::move(inputs));
+    deleter_.schedule_deletion(std::move(output.released_segments));
     return {};
 }
 

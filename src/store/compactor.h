@@ -39,7 +39,7 @@ private:
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
     Task<> collect_garbage(CollectionPlan plan);
-    Status install_output(RunList inputs, MergeOutput output);
+    Status install_output(const RunList& inputs, MergeOutput output);
     Task<> report_unreadable_run(Status error);
     Instant get_time() const { return scope_.get_executor().get_time(); }
 
@@ -50,6 +50,7 @@ private:
     SegmentDeleter& deleter_;
     const ShardId shard_;
     const size_t segment_block_capacity_;
+    const bool combines_small_segments_;
     const uint64_t max_step_block_count_;
     const uint64_t write_buffer_size_;
     const Duration heartbeat_interval_;

@@ -130,6 +130,22 @@ Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
     scope_.spawn(commit_checkpoints());
 }
 
+Manifest::~Manifest() {
+    scope_.cancel_all();
+    jobs_.dispose_value(std::tuple(std::move(runs_), std::move(committed_runs_), std::move(retired_runs_)));
+}
+
+void Manifest::dispose_retired_runs() {
+    std::vector<std::pair<RunPointer, PartitionList>> unused_runs;
+    for (RunPointer& run : retired_runs_) {
+        if (run.use_count() > 1) continue;
+        // An eviction from the map cache locks the run, and so can still become its last owner.
+        PartitionList partitions = run->is_resident() ? PartitionList() : std::exchange(run->cached_partitions, {});
+        unused_runs.emplace_back(std::move(run), std::move(partitions));
+    }
+    if (std::erase(retired_runs_, nullptr) > 0) jobs_.dispose_value(std::move(unused_runs));
+}
+
 Task<> Manifest::open_runs(Bytes encoded_state) {
     const Result<ManifestState> state = decode_manifest_state(encoded_state);
     if (!state.ok()) co_return record_open_failure(state.status());
@@ -287,6 +303,7 @@ Status Manifest::replace_runs(const RunList& inputs, const MergeOutput& output) 
     ASSERT_INVARIANT(first != runs.end(), "the {} merged runs are not adjacent in the manifest", inputs.size());
     const bool is_partial = output.is_partial;
     const size_t replaced_count = is_partial ? std::ranges::count_if(inputs, &Run::is_partial) : inputs.size();
+    retired_runs_.insert(retired_runs_.end(), first, first + replaced_count);
     const auto merged = runs.insert(runs.erase(first, first + replaced_count), output.merged_run);
     runs.insert(is_partial || is_rule_enabled(Rule::kRelocationBelowNewerWrites) ? merged : runs.begin(),
                 output.relocation_run);

@@ -63,6 +63,11 @@ public:
 
     // Starts to load the footers of the runs, and retries until it succeeds.
     Manifest(const StoreOptions& options, JobRunner& jobs);
+    ~Manifest();
+
+    // A large run owns hundreds of thousands of cached pages. The manifest therefore keeps a reference to each replaced
+    // run until this call finds no other, and then frees the run on a background thread.
+    void dispose_retired_runs();
 
     // An open manifest accepts changes. Until it is loaded too, its runs can end with a placeholder.
     bool is_open() const { return runs_ != nullptr; }
@@ -134,6 +139,7 @@ private:
     ManifestState state_;
     uint64_t unmerged_bytes_ = 0;
     std::shared_ptr<const RunList> runs_;
+    RunList retired_runs_;
     bool is_loaded_ = false;
     bool has_open_failed_ = false;
     Sequence flushed_sequence_;

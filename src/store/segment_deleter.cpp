@@ -14,6 +14,7 @@ namespace {
 // The previous owner's unfinished jobs and deletions occupy space that no shard counts, so the first sweep is early.
 constexpr Duration kFirstSweepDelay = 200ms;
 constexpr Duration kMinSweepInterval = 2s;
+constexpr Duration kSweepIntervalPerSegment = 10ms;  // Bounds the rate at which a large shard lists its objects.
 constexpr Duration kMaxSweepInterval = 1h;
 // A batch then continues in the background, so that an undeletable object delays no other batch or sweep.
 constexpr Duration kBatchTimeout = 5s;
@@ -75,11 +76,11 @@ SegmentDeleter::SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Man
       shard_(options.address.shard),
       scope_(options.runtime.executor) {}
 
-void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments, RunList retired_runs) {
-    scope_.spawn(delete_segments(std::move(segments), std::move(retired_runs)));
+void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments) {
+    scope_.spawn(delete_segments(std::move(segments)));
 }
 
-Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs) {
+Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments) {
     const Instant start_time = scope_.get_executor().get_time();
     for (const SegmentUsage& segment : segments) {
         local_bytes_.add_segment_bytes(jobs_.get_address().get_drive_groups(segment.id), segment.stored_bytes);
@@ -93,7 +94,6 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
         co_await delete_objects(std::move(segments));
         last_duration_ = scope_.get_executor().get_time() - start_time;
     }
-    jobs_.dispose_value(std::move(retired_runs));
 }
 
 Task<> SegmentDeleter::commit_segment_floor(std::span<const SegmentUsage> segments) {
@@ -267,7 +267,10 @@ Task<> SegmentDeleter::sweep_orphans() {
         if (co_await await_with_timeout(sweep_request_.get_future(), interval)) interval = kFirstSweepDelay;
         sweep_request_ = {};
         if (const Status status = co_await delete_orphans(); status.ok()) {
-            interval = std::clamp(2 * interval, kMinSweepInterval, kMaxSweepInterval);
+            Duration size_interval{};
+            for (const RunPointer& run : *manifest_.get_runs())
+                size_interval += kSweepIntervalPerSegment * run->segment_sizes.size();
+            interval = std::clamp(std::max(2 * interval, size_interval), kMinSweepInterval, kMaxSweepInterval);
         } else {
             interval = std::max(interval, kMinSweepInterval);
             spdlog::debug("shard {}: cannot list segments, retrying: {}", shard_, get_message(status));

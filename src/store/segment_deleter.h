@@ -19,9 +19,8 @@ class SegmentDeleter {
 public:
     SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
 
-    // The manifest must already omit `segments`. `retired_runs` are freed with them, when no read is likely to hold
-    // the last reference.
-    void schedule_deletion(std::vector<SegmentUsage> segments, RunList retired_runs);
+    // The manifest must already omit `segments`.
+    void schedule_deletion(std::vector<SegmentUsage> segments);
     // Lists the bucket at increasing intervals, because a deposed owner can go on uploading. Never returns.
     Task<> sweep_orphans();
     void request_sweep() { sweep_request_.set_value(); }
@@ -36,7 +35,7 @@ public:
     Duration get_last_duration() const { return last_duration_; }
 
 private:
-    Task<> delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs);
+    Task<> delete_segments(std::vector<SegmentUsage> segments);
     Task<> drop_local_copies(std::span<const SegmentUsage> segments);
     // Commits a checkpoint whose segment floor is above `segments`.
     Task<> commit_segment_floor(std::span<const SegmentUsage> segments);

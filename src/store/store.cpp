@@ -85,6 +85,7 @@ public:
         space_backpressure_ = get_space_backpressure(space);
         buffer_.set_pool_space(space);
         if (space.controller_stored_bytes > 0) resize_map_cache(space.controller_stored_bytes);
+        manifest_.dispose_retired_runs();
         jobs_.set_pool_space(space);
         compactor_.update_redundancy(publisher_.get_redundancy());
         volume_usage_.set_pool_space(space);

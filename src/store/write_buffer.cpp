@@ -29,6 +29,7 @@ WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
       pipeline_size_(get_segment_pipeline_depth(kNarrowDataStripCount * options.config.store.strip_size) *
                      kNarrowDataStripCount * options.config.store.strip_size),
       strip_block_capacity_(get_segment_block_capacity(options.config.store.strip_size, /*data_strip_count=*/1)),
+      injected_flush_block_count_(options.config.injection.flush_block_count),
       last_recovered_sequence_(options.last_recovered_sequence),
       flush_age_(options.config.store.flush_age),
       generation_(get_checkpoint_generation(options.checkpoint)),
@@ -50,6 +51,7 @@ void WriteBuffer::set_compression_ratio(double ratio) {
                           std::clamp<double>(kCompressionRatioMargin * ratio, 1, Memtable::kMaxCompressionRatio);
     // Overwrites add no blocks but still occupy memory and the log, so they too must lead to a flush.
     limits_.size = std::min(2 * limits_.block_count * kBlockSize, capacity_ / kMinMemtableCount);
+    if (injected_flush_block_count_ > 0) limits_.block_count = injected_flush_block_count_;
 }
 
 void WriteBuffer::set_pool_space(const PoolSpace& pool) {

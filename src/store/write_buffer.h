@@ -102,6 +102,7 @@ private:
     const uint64_t capacity_;
     const uint64_t pipeline_size_;
     const size_t strip_block_capacity_;
+    const size_t injected_flush_block_count_;
     size_t data_strip_count_ = kNarrowDataStripCount;
     double compression_ratio_ = 1;
     const Sequence last_recovered_sequence_;
