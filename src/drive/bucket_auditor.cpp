@@ -10,6 +10,9 @@ namespace {
 // One LIST request per interval: 83 minutes for a million strips.
 constexpr Duration kStepInterval = 5s;
 constexpr size_t kObjectsPerStep = 1000;
+// A million strips take 2 s at 60 ms per page. Each drive has its own prefix, for which S3 allows 5,500 requests/s.
+constexpr size_t kMaxConcurrentListingCount = 32;
+constexpr size_t kPagesPerRange = 8;  // The last page of a range overlaps the next range.
 constexpr Duration kMinAuditInterval = 200ms;
 constexpr Duration kLiveSetDelay = 1500ms;  // For a drive that was paused or cut off to get current live sets.
 constexpr int kFailureCountForError = 5;    // Single failures are normal for an object store.
@@ -39,7 +42,8 @@ Task<> BucketAuditor::run(ArrayId array_id, uint16_t drive) {
         const bool is_requested = !is_current();
         // The loss can include uploads whose segments no live set holds yet.
         if (is_requested) index_.add_uncommitted_suspects(array_id, drive);
-        co_await compare_prefix({array_id, drive}, is_requested);
+        const StripRange range{{array_id, drive}, {array_id, drive, kCatalogShard}};
+        co_await (is_requested ? compare_concurrently(range) : compare_until_request(range));
         completed_request_number_ = request_number;
         index_.get_change_condition().notify_all();
         co_await sleep_for(kMinAuditInterval);
@@ -65,31 +69,67 @@ Task<std::vector<FileEntry>> BucketAuditor::read_page(ObjectPager& pager) {
     }
 }
 
-// Unless `is_requested`, the listing is paced, and a request ends it.
-Task<> BucketAuditor::compare_prefix(StripKey previous, bool is_requested) {
-    const StripKey end{previous.array_id, previous.drive, kCatalogShard};
-    ObjectPager pager(runtime_.object_store, get_drive_prefix(previous.array_id, previous.drive));
-    for (size_t step_object_count = 0; !pager.is_finished();) {
-        if (!is_requested && is_current() && step_object_count >= kObjectsPerStep) {
+ObjectPager BucketAuditor::make_pager(const StripRange& range) const {
+    return {runtime_.object_store, get_drive_prefix(range.last.array_id, range.last.drive),
+            format_object_key(range.previous)};
+}
+
+Task<> BucketAuditor::compare_until_request(StripRange range) {
+    ObjectPager pager = make_pager(range);
+    for (size_t step_object_count = 0; !range.is_empty() && is_current();) {
+        if (step_object_count < kObjectsPerStep) {
+            step_object_count += co_await compare_next_page(pager, range, /*is_requested=*/false);
+        } else {
             step_object_count = 0;
             co_await requested_.wait_for(kStepInterval);
         }
-        if (!is_requested && !is_current()) co_return;
-        // A strip that becomes live after the request can have been uploaded after the page was made.
-        const uint32_t generation = index_.get_live_sets().close_generation();
-        const std::vector<FileEntry> page = co_await read_page(pager);
-        step_object_count += page.size();
-        std::vector<StripEntry> objects;
-        for (const FileEntry& object : page) {
-            const std::optional<StripKey> key = parse_object_key(object.name);
-            if (key) objects.push_back({*key, static_cast<uint32_t>(object.size)});
-        }
-        if (objects.empty() && !pager.is_finished()) continue;
-        const StripKey last = pager.is_finished() ? end : objects.back().key;
-        compare_page(index_.get_live_sets().list_strips(previous, last, generation), objects, is_requested);
-        previous = last;
     }
-    if (is_requested) metrics_.listing_count.Increment();
+}
+
+Task<> BucketAuditor::compare_concurrently(StripRange range) {
+    // The first page gives the bucket's page size, and keeps the retries to one at a time if the bucket is unavailable.
+    ObjectPager pager = make_pager(range);
+    const size_t page_size = co_await compare_next_page(pager, range, /*is_requested=*/true);
+    if (!range.is_empty()) {
+        std::deque<StripRange> ranges;
+        for (const StripKey& key :
+             index_.get_live_sets().sample_keys(range.last.array_id, range.last.drive, kPagesPerRange * page_size)) {
+            if (key > range.previous) ranges.push_back({std::exchange(range.previous, key), key});
+        }
+        ranges.push_back(range);
+        std::vector<Task<>> listings;
+        while (listings.size() < std::min(ranges.size(), kMaxConcurrentListingCount))
+            listings.push_back(compare_ranges(ranges));
+        co_await await_all(std::move(listings));
+    }
+    metrics_.listing_count.Increment();
+}
+
+// Concurrent calls share the queue `ranges`.
+Task<> BucketAuditor::compare_ranges(std::deque<StripRange>& ranges) {
+    while (!ranges.empty()) {
+        StripRange range = ranges.front();
+        ranges.pop_front();
+        ObjectPager pager = make_pager(range);
+        while (!range.is_empty()) co_await compare_next_page(pager, range, /*is_requested=*/true);
+    }
+}
+
+// Removes the compared keys from `range`, and returns the number of objects in the page.
+Task<size_t> BucketAuditor::compare_next_page(ObjectPager& pager, StripRange& range, bool is_requested) {
+    // A strip that becomes live after the request can have been uploaded after the page was made.
+    const uint32_t generation = index_.get_live_sets().close_generation();
+    const std::vector<FileEntry> page = co_await read_page(pager);
+    std::vector<StripEntry> objects;
+    for (const FileEntry& object : page) {
+        const std::optional<StripKey> key = parse_object_key(object.name);
+        if (key) objects.push_back({*key, static_cast<uint32_t>(object.size)});
+    }
+    if (objects.empty() && !pager.is_finished()) co_return page.size();
+    const StripKey last = pager.is_finished() ? range.last : std::min(range.last, objects.back().key);
+    compare_page(index_.get_live_sets().list_strips(range.previous, last, generation), objects, is_requested);
+    range.previous = last;
+    co_return page.size();
 }
 
 void BucketAuditor::compare_page(std::span<const StripEntry> live_strips, std::span<const StripEntry> objects,

@@ -9,7 +9,7 @@
 namespace vdarray {
 
 // Compares listings of the drive's prefix with the live sets, and queues the repair of each absent object. It lists
-// continuously at a low rate, and at full speed after any sign that the bucket has lost objects.
+// continuously at a low rate, and in concurrent key ranges after any sign that the bucket has lost objects.
 class BucketAuditor {
 public:
     BucketAuditor(const Runtime& runtime, StripIndex& index, StripMetrics& metrics)
@@ -28,9 +28,21 @@ public:
     const Status& get_error() const { return error_; }
 
 private:
+    // The keys above `previous`, up to and including `last`.
+    struct StripRange {
+        bool is_empty() const { return previous >= last; }
+
+        StripKey previous;
+        StripKey last;
+    };
+
     Task<> audit_if_live(StripKey key);
     Task<std::vector<FileEntry>> read_page(ObjectPager& pager);
-    Task<> compare_prefix(StripKey previous, bool is_requested);
+    Task<> compare_until_request(StripRange range);
+    Task<> compare_concurrently(StripRange range);
+    Task<> compare_ranges(std::deque<StripRange>& ranges);
+    Task<size_t> compare_next_page(ObjectPager& pager, StripRange& range, bool is_requested);
+    ObjectPager make_pager(const StripRange& range) const;
     void compare_page(std::span<const StripEntry> live_strips, std::span<const StripEntry> objects, bool is_requested);
 
     Runtime runtime_;

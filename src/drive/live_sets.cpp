@@ -99,4 +99,15 @@ std::vector<StripEntry> LiveSets::list_strips(const StripKey& previous, const St
     return entries;
 }
 
+std::vector<StripKey> LiveSets::sample_keys(ArrayId array_id, uint16_t drive, size_t stride) const {
+    std::vector<StripKey> keys;
+    size_t strip_count = 0;
+    for (const auto& [shard, set] : shards_) {
+        for (const auto& [segment, strip] : set.strips) {
+            if (++strip_count % stride == 0) keys.push_back({array_id, drive, shard, segment});
+        }
+    }
+    return keys;
+}
+
 }  // namespace vdarray

@@ -38,6 +38,8 @@ public:
     uint32_t close_generation() { return generation_++; }
     // Returns the live strips of `generation` with `previous` < key <= `last`, in order.
     std::vector<StripEntry> list_strips(const StripKey& previous, const StripKey& last, uint32_t generation) const;
+    // Returns every `stride`-th live strip, in order.
+    std::vector<StripKey> sample_keys(ArrayId array_id, uint16_t drive, size_t stride) const;
 
 private:
     struct LiveStrip {

@@ -9,8 +9,8 @@ namespace vdarray {
 // Iterates over the objects under a prefix, in key order.
 class ObjectPager {
 public:
-    ObjectPager(ObjectStore& object_store, std::string prefix)
-        : object_store_(object_store), prefix_(std::move(prefix)) {}
+    ObjectPager(ObjectStore& object_store, std::string prefix, std::string start_after = "")
+        : object_store_(object_store), prefix_(std::move(prefix)), last_key_(std::move(start_after)) {}
 
     bool is_finished() const { return is_finished_; }
 

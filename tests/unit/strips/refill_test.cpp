@@ -258,6 +258,23 @@ TEST_F(Refill, OldDiskDropsDeletedStripsAndKeepsForeignFiles) {
     EXPECT_EQ(drives[0]->get_counter("strip_dropped_total"), 5);
 }
 
+TEST_F(Refill, AuditListsKeyRangesConcurrentlyAndFindsEveryAbsentObject) {
+    constexpr size_t kSegmentCount = 600;
+    write_segments(0, kSegmentCount);
+    crash_drive(0);
+    // A stride of 5 puts an absent object at every position within a range of 24 keys.
+    std::erase_if(bucket.objects, [](const auto& object) {
+        const std::optional<StripKey> key = parse_object_key(object.first);
+        return key && key->drive == 0 && key->segment.number % 5 == 4;
+    });
+    bucket.latency = {.minimum = 100ms, .maximum = 100ms, .spike_maximum = 100ms};
+    start_drive(0);
+    // A serial listing of the 160 pages takes 16 s.
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return get_status(0).is_reconciled && get_status(0).absent_object_count == 0; }, 5s));
+    EXPECT_EQ(count_strip_objects(), kSegmentCount * kDriveGroupSize);
+}
+
 TEST_F(Refill, FailedOrEmptyListingDropsNothing) {
     write_segments(0, 30);
     crash_drive(0);
