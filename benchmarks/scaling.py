@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from bench_session import BenchOptions
 from capacity import define_steady_state
 from devices import run_command
+from drive_faults import DRIVE, SECOND_DRIVE
 from local_array import LocalArray
 from performance import PEAK_QUEUE_DEPTH
 from results import Result
@@ -38,8 +39,11 @@ def define_drive_bound_peak(drive_count: int) -> Scenario:
     return Scenario(f"a closed loop on {drive_count} drives whose logs, at 40 MB/s, are the limit", measure_peak)
 
 
-def measure_cold_map(request: Request) -> Iterator[Result]:
+def measure_cold_map(request: Request, lost_drives: tuple[str, ...] = ()) -> Iterator[Result]:
     array, session = request.acquire_warm_array({}, COLD_MAP_SETUP)
+    if lost_drives:
+        array.kill_nodes(*lost_drives)
+        array.wait_for_backlog()
     with array.measure_counters("controller") as counters:
         phase = session.run_phase(request.make_options({"read-share": 0.7}))
     miss_ratio = counters["store_map_reads_total"] / phase["read_latency_us"]["count"]
@@ -109,4 +113,7 @@ SCENARIOS = {
     },
     "400-hosts": Scenario("NVMe hosts with 64 CPUs connect, 25 at a time, until some are refused", measure_hosts),
     "cold-map": Scenario("70% reads with a block map as cold as at 120 TB", measure_cold_map),
+    "cold-map-degraded": Scenario(
+        "cold-map with two dead drives", lambda request: measure_cold_map(request, (DRIVE, SECOND_DRIVE))
+    ),
 }
