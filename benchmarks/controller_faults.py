@@ -95,8 +95,8 @@ def measure_failover(request: Request, setup: Setup = Setup()) -> Iterator[Resul
     yield run_failover(request, array, session, contextlib.nullcontext())
 
 
-def measure_failback(request: Request) -> Iterator[Result]:
-    array, session = request.testbed.acquire_array()
+def measure_failback(request: Request, setup: Setup = Setup()) -> Iterator[Result]:
+    array, session = request.testbed.acquire_array(setup)
     array.kill_nodes(FAILED_CONTROLLER)
     events = EventLog()
     session.start_phase(request.make_options({"path": "controller-1"}))
@@ -150,10 +150,14 @@ def wait_for_inherited_flush(array: LocalArray, events: EventLog, failure_time: 
 
 
 def define_takeover(
-    description: str, signal_number: int, lost_drives: tuple[str, ...] = (), is_store_paused: bool = False
+    description: str,
+    signal_number: int,
+    lost_drives: tuple[str, ...] = (),
+    is_store_paused: bool = False,
+    setup: Setup = TAKEOVER_SETUP,
 ) -> Scenario:
     def measure_takeover(request: Request) -> Iterator[Result]:
-        array, session = request.acquire_warm_array({}, PAUSED_TAKEOVER_SETUP if is_store_paused else TAKEOVER_SETUP)
+        array, session = request.acquire_warm_array({}, setup)
         options = request.make_options({"multipath": True})
         backlog_bytes = BACKLOG_BYTES * request.testbed.scale
         accumulate_garbage(request, array, session)
@@ -202,5 +206,6 @@ SCENARIOS = {
         "controller-killed; the bucket stays paused until the replay ends and the logs are 80% full, or for 10 s",
         signal.SIGKILL,
         is_store_paused=True,
+        setup=PAUSED_TAKEOVER_SETUP,
     ),
 }

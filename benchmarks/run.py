@@ -19,6 +19,7 @@ import disks
 import drive_faults
 import expansion
 import performance
+import production_size
 import reconnection
 import scaling
 import snapshots
@@ -31,7 +32,7 @@ from testbed import REFERENCE_RATE, Testbed, TestbedOptions
 
 MODULES = (
     performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling, expansion,
-    reconnection, snapshots,
+    production_size, reconnection, snapshots,
 )
 SCENARIOS = {name: scenario for module in MODULES for name, scenario in module.SCENARIOS.items()}
 
