@@ -93,7 +93,7 @@ class LocalArray:
     def read_cluster_file(self) -> Json:
         return dict(json.loads((self.directory / "cluster.json").read_text()))
 
-    def fetch_metrics(self, name_prefix: str) -> dict[str, float]:
+    def _fetch_metrics(self, name_prefix: str) -> dict[str, float]:
         headers = {"Authorization": "Bearer " + (self.directory / "admin.token").read_text().strip()}
         totals: dict[str, float] = collections.defaultdict(float)
         for node in self.read_cluster_file()["nodes"]:
@@ -108,9 +108,9 @@ class LocalArray:
     @contextlib.contextmanager
     def measure_counters(self, name_prefix: str) -> Iterator[dict[str, float]]:
         """After the context, the result has each metric's increase, summed over the nodes named `name_prefix`*."""
-        initial, increases = self.fetch_metrics(name_prefix), dict[str, float]()
+        initial, increases = self._fetch_metrics(name_prefix), dict[str, float]()
         yield increases
-        increases |= {name: value - initial[name] for name, value in self.fetch_metrics(name_prefix).items()}
+        increases |= {name: value - initial[name] for name, value in self._fetch_metrics(name_prefix).items()}
 
     def read_config(self) -> Json:
         return tomllib.loads((self.directory / "vdarray.toml").read_text())

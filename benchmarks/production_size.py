@@ -57,9 +57,8 @@ def measure_many_strips(request: Request) -> Iterator[Result]:
     array.wait_for_status(
         lambda status: not any(node["unflushed_bytes"] for node in status["controllers"]), FLUSH_TIMEOUT_SECONDS
     )
-    metrics = array.fetch_metrics("controller")
-    written_count = sum(value for name, value in metrics.items() if name.startswith("store_segments_total"))
-    strip_count = round(written_count - metrics["store_deleted_segments_total"])
+    # Without preallocation, the stand-in stores each object as a file.
+    strip_count = sum(1 for _ in array.directory.rglob("*+strips+0000+*"))
     yield Result(request.name, figures={"strips_per_drive": strip_count})
     rate = round(MANY_STRIPS_RATE / request.testbed.scale)
     for name, measure in STRIP_FAULTS.items():
