@@ -12,7 +12,8 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kBlocksPerRead = 1024;
+constexpr size_t kBlocksPerStripRead = 256;
+constexpr size_t kMaxPendingBlockCount = 8192;
 constexpr size_t kConcurrentReadCount = 8;
 // A victim whose only copies are on silent drives must not keep the pass from releasing other segments.
 constexpr Duration kVictimReadTimeout = 30s;
@@ -233,14 +234,20 @@ private:
         relocation_.set_expected_size(step_bytes);
         TaskScope scope(context_.executor);
         std::deque<PendingRead> reads;
+        size_t pending_block_count = 0;
         for (const uint32_t victim : progress_.victims) {
+            const size_t max_read_block_count =
+                kBlocksPerStripRead * merger_.get_segments()[victim].id.get_data_strip_count();
             for (std::span<const uint32_t> remaining = victim_blocks[victim]; !remaining.empty();) {
-                const auto block_indexes = remaining.first(std::min(remaining.size(), kBlocksPerRead));
+                const auto block_indexes = remaining.first(std::min(remaining.size(), max_read_block_count));
                 remaining = remaining.subspan(block_indexes.size());
                 reads.push_back({block_indexes, start_task(scope, read_blocks(block_indexes))});
-                if (reads.size() < kConcurrentReadCount) continue;
-                co_await copy_blocks(reads.front());
-                reads.pop_front();
+                pending_block_count += block_indexes.size();
+                while (reads.size() >= kConcurrentReadCount || pending_block_count >= kMaxPendingBlockCount) {
+                    co_await copy_blocks(reads.front());
+                    pending_block_count -= reads.front().block_indexes.size();
+                    reads.pop_front();
+                }
             }
         }
         for (PendingRead& read : reads) co_await copy_blocks(read);
