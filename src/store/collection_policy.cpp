@@ -29,7 +29,8 @@ constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whos
 // The garbage that accumulates between passes, as a mean fraction of the allowance. Each pass merges the whole map.
 constexpr double kPassGarbageFraction = 0.1;
 constexpr double kMaxJitterFactor = 1.5;
-// A pass also has a fixed cost of about 60 requests, so a small shard accumulates the least of these.
+// A pass also has a fixed cost of about 60 requests, so a small shard accumulates the least of these. Wide segments
+// raise that cost, and so the first and the last in proportion to their size.
 constexpr double kEfficientPassSegmentCount = 2.5;
 constexpr double kEfficientPassAllowanceFraction = 0.4;
 constexpr double kEfficientPassCapacityFraction = 0.001;
@@ -101,9 +102,11 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
 }
 
 double get_pass_garbage_bytes(const CollectionInput& input, double share, double allowance) {
-    const double efficient_bytes = std::min({kEfficientPassSegmentCount * input.segment_block_capacity * kBlockSize,
-                                             kEfficientPassAllowanceFraction * allowance,
-                                             kEfficientPassCapacityFraction * input.pool.capacity_bytes});
+    const double width_factor = 1.0 * input.pool.get_data_strip_count() / kNarrowDataStripCount;
+    const double efficient_bytes =
+        std::min({width_factor * kEfficientPassSegmentCount * input.segment_block_capacity * kBlockSize,
+                  kEfficientPassAllowanceFraction * allowance,
+                  width_factor * kEfficientPassCapacityFraction * input.pool.capacity_bytes});
     return std::max(get_pass_garbage_fraction(share) * allowance, efficient_bytes);
 }
 
