@@ -13,7 +13,7 @@ from scenario import Request, Scenario
 from testbed import GIB, Setup
 
 INTERVAL_COUNT = 10
-CAPACITY_BYTES = 15 * GIB  # Of the saltmarsh profile.
+CAPACITY_BYTES = 15 * GIB  # Of the saltmarsh profile at segment width 7. Every width stores the same bytes.
 FULL_WORKING_SET = CAPACITY_BYTES * 3 // 4
 FILL_75_SETUP = Setup({"working-set": FULL_WORKING_SET})
 MAX_QUIET_STOLEN_CPUS = 0.1

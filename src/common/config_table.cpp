@@ -79,7 +79,7 @@ std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<Config
 }  // namespace
 
 const uint64_t Config::Store::kDefaultStripSize = 8 * kMiB;
-const uint32_t Config::Store::kDefaultSegmentWidth = kNarrowSegmentWidth;
+const uint32_t Config::Store::kDefaultSegmentWidth = kWideSegmentWidth;
 
 std::vector<ConfigKey> bind_keys(Config& config) {
     std::vector<ConfigKey> keys = {

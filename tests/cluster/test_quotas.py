@@ -8,7 +8,7 @@ import nbd
 
 from harness import MIB, wait_until
 
-SMALL_ARRAY = {"drive.data_capacity": 64 * MIB, "store.strip_size": "128KiB", "store.flush_age": "200ms"}
+SMALL_ARRAY = {"drive.data_capacity": 640 * MIB // 12, "store.strip_size": "128KiB", "store.flush_age": "200ms"}
 
 
 def try_write(cluster, volume, size=4096, offset=0, controller=0):

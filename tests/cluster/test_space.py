@@ -16,9 +16,9 @@ from slot_file import list_local_strips
 
 DRIVE_CAPACITY = 32 * MIB
 STORED_BLOCK_SIZE = 4128  # Encrypted and incompressible.
-ARRAY_CAPACITY = 10 * DRIVE_CAPACITY
+ARRAY_CAPACITY = 12 * DRIVE_CAPACITY
 SMALL_ARRAY = {"drive.data_capacity": DRIVE_CAPACITY, "store.strip_size": "128KiB", "store.flush_age": "200ms"}
-PARITY_FACTOR = 7 / 5
+PARITY_FACTOR = 14 / 12
 
 
 def measure_directory(path):

@@ -16,7 +16,7 @@ import store_support
 import field
 
 DRIVE_CAPACITY = 64 * field.MIB
-POOL_CAPACITY = 10 * DRIVE_CAPACITY
+POOL_CAPACITY = 12 * DRIVE_CAPACITY
 BLOCK_SIZE = store_support.BLOCK_SIZE
 COMPRESSION_RATIO = 5
 RANDOM_DATA = os.urandom(field.MIB)

@@ -13,7 +13,7 @@ import store_support
 import field
 
 DRIVE_CAPACITY = 32 * field.MIB
-POOL_CAPACITY = 10 * DRIVE_CAPACITY
+POOL_CAPACITY = 12 * DRIVE_CAPACITY
 BLOCK_SIZE = store_support.BLOCK_SIZE
 
 
