@@ -148,8 +148,8 @@ void AsyncFile::submit_transfer(Transfer transfer) const {
     io_uring_prep_rw(transfer.write_mode ? IORING_OP_WRITE : IORING_OP_READ, entry, get_descriptor(),
                      transfer.remaining.data(), transfer.remaining.size(), transfer.offset);
     entry->rw_flags = transfer.get_flags();
-    // Otherwise the submission of the write blocks on a frozen file system, in Linux 6.1.
-    if (transfer.write_mode == WriteMode::kUnsynced) entry->flags |= IOSQE_ASYNC;
+    // Otherwise the submission blocks in Linux 6.1: of a write on a frozen file system, and of a read on a full queue.
+    if (transfer.write_mode != WriteMode::kSynced) entry->flags |= IOSQE_ASYNC;
 }
 
 }  // namespace vdarray

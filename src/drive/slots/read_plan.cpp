@@ -44,23 +44,30 @@ Result<ReadPlan> plan_reads(bool is_direct, std::span<const SlotEntry> slots, st
     return plan;
 }
 
+Task<Status> read_with_permit(const AsyncFile& file, uint64_t offset, Buffer destination, Semaphore& submission_limit) {
+    const Semaphore::Permit permit = co_await submission_limit.acquire_permit();
+    co_return co_await file.read(offset, std::move(destination));
+}
+
 }  // namespace
 
 Task<Result<Buffer>> read_slot_ranges(const AsyncFile& file, bool is_direct, std::span<const SlotEntry> slots,
-                                      std::span<const ByteRange> ranges) {
+                                      std::span<const ByteRange> ranges, Semaphore& submission_limit) {
     const Result<ReadPlan> plan = plan_reads(is_direct, slots, ranges);
     CO_RETURN_IF_ERROR(plan.status());
     if (plan->pieces.empty()) co_return Buffer();
     const Buffer buffer = Buffer::allocate(plan->buffer_size);
-    absl::InlinedVector<Future<Status>, 2> reads;
-    uint64_t offset = 0;
-    for (const Extent& read : plan->reads) {
-        reads.push_back(file.read(read.offset, buffer.get_slice(offset, read.size)));
-        offset += read.size;
+    if (plan->reads.size() == 1) {
+        CO_RETURN_IF_ERROR(co_await read_with_permit(file, plan->reads.front().offset, buffer, submission_limit));
+    } else {
+        std::vector<Task<Status>> reads;
+        reads.reserve(plan->reads.size());
+        for (uint64_t offset = 0; const Extent& read : plan->reads) {
+            reads.push_back(read_with_permit(file, read.offset, buffer.get_slice(offset, read.size), submission_limit));
+            offset += read.size;
+        }
+        for (const Status& status : co_await await_all(std::move(reads))) CO_RETURN_IF_ERROR(status);
     }
-    Status status;
-    for (Future<Status>& read : reads) status.Update(co_await read);
-    CO_RETURN_IF_ERROR(status);
 
     const uint64_t start = plan->pieces.front().offset;
     uint64_t end = start;

@@ -84,16 +84,17 @@ private:
             lock.unlock();
             // A strip moves from its own file to the slot file, so it is found in this order.
             if (disk_.import_.has_files()) {
-                Result<Buffer> bytes = co_await disk_.import_.read_file(reactor_, key, ranges);
+                Result<Buffer> bytes = co_await disk_.import_.read_file(reactor_, key, ranges, submitted_reads_);
                 if (!absl::IsNotFound(bytes.status())) co_return bytes;
             }
             CO_RETURN_IF_ERROR(file.status());
-            co_return co_await (*file)->read_strip(reactor_, key, ranges);
+            co_return co_await (*file)->read_strip(reactor_, key, ranges, submitted_reads_);
         }
 
         DirectoryDisk& disk_;
         Reactor& reactor_;
         Semaphore active_reads_{kMaxActiveReadCount};
+        Semaphore submitted_reads_{kMaxActiveReadCount};  // A read of many ranges submits one read for each.
         TaskScope reads_;
     };
 

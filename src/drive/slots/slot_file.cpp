@@ -91,11 +91,12 @@ Task<SlotTable::Slots> SlotFile::find_slots(StripKey key) {
 }
 
 // Slots are reused only after their strip is unpublished, so the bytes are the strip's if it is published afterwards.
-Task<Result<Buffer>> SlotFile::read_strip(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges) {
+Task<Result<Buffer>> SlotFile::read_strip(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges,
+                                          Semaphore& submission_limit) {
     const AsyncFile file(reactor, handle_.descriptor, !handle_.is_direct);
     SlotTable::Slots slots = co_await find_slots(key);
     while (!slots.empty()) {
-        Result<Buffer> bytes = co_await read_slot_ranges(file, handle_.is_direct, slots, ranges);
+        Result<Buffer> bytes = co_await read_slot_ranges(file, handle_.is_direct, slots, ranges, submission_limit);
         const uint64_t sequence = slots.front().sequence;
         slots = co_await find_slots(key);
         if (!slots.empty() && slots.front().sequence == sequence) co_return bytes;

@@ -4,6 +4,7 @@
 
 #include "drive/slots/slot_allocator.h"
 #include "drive/slots/slot_table.h"
+#include "io/semaphore.h"
 
 namespace vdarray {
 
@@ -19,7 +20,8 @@ public:
     static Task<Result<std::shared_ptr<SlotFile>>> open(Reactor& reactor, std::string path, uint64_t retained_size);
 
     // See LocalDisk for these four. `reactor` is the caller's.
-    Task<Result<Buffer>> read_strip(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges);
+    Task<Result<Buffer>> read_strip(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges,
+                                    Semaphore& submission_limit);
     Task<Status> write_strip(StripKey key, Buffer strip);
     Task<Status> remove_strip(StripKey key);
     Task<std::vector<StripEntry>> list_strips();

@@ -86,7 +86,9 @@ Task<Status> StripFileImport::import_batch(SlotFile& slot_file) {
 
 Task<Status> StripFileImport::copy_file(SlotFile& slot_file, StripEntry strip) {
     if (strip.size == 0) co_return Status();
-    const Result<Buffer> bytes = co_await read_file(reactor_, strip.key, std::array{ByteRange{0, strip.size}});
+    Semaphore submission_limit(1);
+    const Result<Buffer> bytes =
+        co_await read_file(reactor_, strip.key, std::array{ByteRange{0, strip.size}}, submission_limit);
     if (absl::IsNotFound(bytes.status())) co_return Status();
     CO_RETURN_IF_ERROR(bytes.status());
     // A crash can bring back a damaged file after its strip was repaired. Without another copy, its valid blocks count.
@@ -118,12 +120,12 @@ void StripFileImport::append_strips(std::vector<StripEntry>& strips) const {
     for (const auto& [key, size] : file_sizes_) strips.push_back({key, size});
 }
 
-Task<Result<Buffer>> StripFileImport::read_file(Reactor& reactor, StripKey key,
-                                                std::span<const ByteRange> ranges) const {
+Task<Result<Buffer>> StripFileImport::read_file(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges,
+                                                Semaphore& submission_limit) const {
     Result<AsyncFile> file = co_await AsyncFile::open_for_reading(reactor, get_path(key));
     CO_RETURN_IF_ERROR(file.status());
     const std::array whole_file{SlotEntry{.strip_size = UINT32_MAX, .slot_size = UINT32_MAX}};
-    Result<Buffer> bytes = co_await read_slot_ranges(*file, /*is_direct=*/false, whole_file, ranges);
+    Result<Buffer> bytes = co_await read_slot_ranges(*file, /*is_direct=*/false, whole_file, ranges, submission_limit);
     std::move(*file).close_in_background();
     co_return bytes;
 }

@@ -24,7 +24,8 @@ public:
 
     // Any thread may call these two.
     bool has_files() const { return has_files_; }
-    Task<Result<Buffer>> read_file(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges) const;
+    Task<Result<Buffer>> read_file(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges,
+                                   Semaphore& submission_limit) const;
 
 private:
     std::string get_path(const StripKey& key) const { return directory_ + '/' + format_file_name(key); }
