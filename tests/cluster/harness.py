@@ -55,6 +55,15 @@ def wait_until(get_result, description, timeout=60, interval=0.05):
     return result
 
 
+def check_wide_capacity(status, expected_bytes):
+    """Allows for narrow segments, which an owner writes before it knows the pool, and while a drive group is down.
+
+    Each of their bytes takes a fifth of a byte from both drive groups of a pair.
+    """
+    capacity = status["capacity"]
+    assert expected_bytes - 2 * capacity["used_bytes"] / 5 <= capacity["total_bytes"] <= expected_bytes
+
+
 def is_process_running(pid):
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()

@@ -154,15 +154,18 @@ def test_peer_takes_over_from_a_controller_without_access(proxy, settings, make_
         wait_until_balanced(cluster)
 
 
-def test_flush_continues_while_most_drives_of_a_drive_group_get_no_response(proxy, cluster):
-    restart_with_credentials(cluster, DRIVES[:4], "faulty")
+@pytest.mark.parametrize("segment_width", [7, 14])
+def test_flush_continues_while_most_drives_of_a_segment_get_no_response(proxy, settings, make_cluster, segment_width):
+    cluster = make_cluster().start(settings | {"store.segment_width": segment_width})
+    faulty_drives = DRIVES[:segment_width // 2 + 1]
+    restart_with_credentials(cluster, faulty_drives, "faulty")
     volumes = [f"volume{index}" for index in range(4)]
     cluster.create_volumes(*volumes)
     proxy.set_fault(lambda request: request.access_key_id == "faulty" and HANG)
     for volume in volumes:
         cluster.write_volume(volume, os.urandom(64 * KIB))
     wait_for_restore_point(cluster, MAX_LATENCY_SECONDS)
-    assert f"fail on {', '.join(DRIVES[:4])}:" in get_problems(cluster.get_status())
+    assert f"fail on {', '.join(faulty_drives)}:" in get_problems(cluster.get_status())
     proxy.set_fault(None)
     cluster.wait_until_healthy()
 
@@ -322,9 +325,13 @@ def upload_root_per_listing(proxy, cluster, tmp_path, flush_counts, options, dam
         roots.append(Request("PUT", f"/{BUCKET}/{path.name.replace('+', '/')}", body=path.read_bytes()))
         proxy.set_fault(lambda request: request.operation == "DELETE" and Response(204))
     cluster.stop()
-    for pattern in ["*+strips+0000+*", "*+strips+0007+*", "*+points+*", root_pattern]:
-        for path in set((tmp_path / "objects").glob(pattern)) - kept_paths:
-            proxy.forward_request(Request("DELETE", f"/{BUCKET}/{path.name.replace('+', '/')}"))
+    strip_paths = sorted((tmp_path / "objects").glob("*+strips+*"), reverse=True)
+    first_paths_by_segment = {tuple(path.name.split("+")[3:]): path for path in strip_paths}
+    removed_paths = set(first_paths_by_segment.values()) - kept_paths
+    for pattern in ["*+points+*", root_pattern]:
+        removed_paths |= set((tmp_path / "objects").glob(pattern))
+    for path in removed_paths:
+        proxy.forward_request(Request("DELETE", f"/{BUCKET}/{path.name.replace('+', '/')}"))
     proxy.forward_request(roots.pop(0))
 
     def upload_later_root(request):

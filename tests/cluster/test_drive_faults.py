@@ -217,8 +217,9 @@ def test_scrub_repairs_files_and_objects_that_nobody_reads(make_dataset):
     dataset.verify_without(DRIVES[0], DRIVES[1])
 
 
-def test_object_store_outage_delays_only_flush(make_dataset):
-    dataset = make_dataset()
+@pytest.mark.parametrize("segment_width, lost_indexes", [(7, [5, 6, 12, 13]), (14, [5, 13])], ids=["narrow", "wide"])
+def test_object_store_outage_delays_only_flush(make_dataset, segment_width, lost_indexes):
+    dataset = make_dataset({"store.segment_width": segment_width})
     cluster = dataset.cluster
 
     def has_lag_and_estimate(status):
@@ -232,7 +233,7 @@ def test_object_store_outage_delays_only_flush(make_dataset):
     cluster.start_node(OBJECT_STORE)
     cluster.wait_until_flushed()
     cluster.wait_until_healthy()
-    dataset.verify_without(DRIVES[5], DRIVES[6], DRIVES[12], DRIVES[13])
+    dataset.verify_without(*(DRIVES[index] for index in lost_indexes))
 
 
 def test_unreliable_object_store_costs_only_time(make_dataset):

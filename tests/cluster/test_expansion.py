@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_vdarray
+from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, check_wide_capacity, run_vdarray
 from node_config import read_config, write_config
 from recovery import get_endpoint_setting, set_config_values
 
@@ -39,7 +39,7 @@ def test_expansion_under_load(make_cluster):
         status = cluster.wait_for_status(
             lambda status: all(drive["disk_used_bytes"] > 0 for drive in status["drives"]), "every drive holds data"
         )
-        assert status["capacity"]["total_bytes"] == 2 * total_bytes
+        check_wide_capacity(status, 2 * total_bytes)
         assert [cluster.get_node(name)["pid"] for name in CONTROLLERS] == process_ids
         cluster.kill_nodes("controller-0", "drive-21", "drive-22")
 

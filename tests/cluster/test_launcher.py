@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE
-from harness import is_process_running, needs_network_namespace, run_command, run_vdarray
+from harness import check_wide_capacity, is_process_running, needs_network_namespace, run_command, run_vdarray
 from slot_file import list_local_strips
 
 
@@ -44,7 +44,7 @@ def test_restart_keeps_data_and_settings_also_in_a_moved_directory(make_cluster)
     cluster.directory = cluster.directory.rename(cluster.scratch_directory / "moved array")
     cluster.start({"log.batch_interval": "10us"})
     assert cluster.read_volume("data", MIB, controller=1) == data
-    assert cluster.get_status()["capacity"]["total_bytes"] == 12 * 2**30
+    check_wide_capacity(cluster.get_status(), 12 * 2**30)
     assert 'log.batch_interval = "10us"' in (cluster.directory / "vdarray.toml").read_text()
 
 

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from checked_load import run_checked_load
-from harness import BINARY, CONTROLLERS, DRIVES, KIB, MIB, reserve_port_block, wait_until
+from harness import BINARY, CONTROLLERS, DRIVES, KIB, MIB, check_wide_capacity, reserve_port_block, wait_until
 from node_config import find_node, read_config, write_config
 
 VOLUMES = [f"vol{index}" for index in range(8)]
@@ -210,7 +210,7 @@ def test_a_rolling_restart_changes_settings(cluster):
         cluster.start({"drive.data_capacity": 2 * capacity, "store.strip_size": "512KiB",
                        "array.heartbeat_interval": "200ms", "array.failure_timeout": "3s"})
         restart_nodes(cluster, DRIVES[:6])
-        assert cluster.get_status()["capacity"]["total_bytes"] == total_bytes
+        check_wide_capacity(cluster.get_status(), total_bytes)
         restart_nodes(cluster, DRIVES[6:])
-        assert cluster.get_status()["capacity"]["total_bytes"] == 2 * total_bytes
+        check_wide_capacity(cluster.get_status(), 2 * total_bytes)
         restart_nodes(cluster, CONTROLLERS)

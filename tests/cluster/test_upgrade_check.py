@@ -9,7 +9,7 @@ import struct
 import threading
 
 import pytest
-from harness import REPOSITORY, run_command, run_vdarray
+from harness import DRIVES, REPOSITORY, run_command, run_vdarray
 from record_status import STATUS_PATH
 
 
@@ -65,7 +65,10 @@ def test_no_single_node_of_0_5_may_restart_with_this_release(run_against_recordi
     assert "drive-03 is down" in output and "`vdarray array upgrade check`" in output
 
 
-def test_check_names_the_nodes_that_cannot_restart(cluster):
+@pytest.mark.parametrize("segment_width", [7, 14])
+def test_check_names_the_nodes_that_cannot_restart(make_cluster, segment_width):
+    cluster = make_cluster().start({"store.segment_width": segment_width})
+
     def list_blocked_nodes():
         report = json.loads(cluster.run_cli("array", "upgrade", "check", "--json", check=False).stdout)
         names = [node["name"] for node in report["nodes"] if not node["can_restart"]]
@@ -88,9 +91,10 @@ def test_check_names_the_nodes_that_cannot_restart(cluster):
     cluster.kill_nodes("drive-01", "controller-1")
     cluster.wait_for_status(lambda status: {shard["owner"] for shard in status["shards"]} == {"controller-0"},
                             "controller-0 owns every shard")
-    assert list_blocked_nodes() == ["drive-02", "drive-03", "drive-04", "drive-05", "drive-06", "controller-0"]
+    assert list_blocked_nodes() == [*DRIVES[2:segment_width], "controller-0"]
     assert "drive group 0 cannot lose" in cluster.get_cli_error("array", "upgrade", "check", "drive-02")
-    cluster.run_cli("array", "upgrade", "check", "drive-07")
+    result = cluster.run_cli("array", "upgrade", "check", "drive-07", check=False)
+    assert result.returncode == (segment_width == 14)
 
 
 def test_status_explains_a_full_restart_without_one_drive(make_cluster):
