@@ -259,6 +259,9 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     }
     // Discarded blocks count as live until a pass, and so can be the only reason for ENOSPC.
     if (shard.upper_tombstone_block_count + excess_block_count > 0 && is_pool_full(pool)) return plan;
+    // Upper runs do not count as live, so they can hide that the pool is full.
+    const bool may_fill_pool = !is_pool_full(pool) && pool.usage.unmerged_bytes > get_bytes_until_full(pool);
+    if (is_idle && is_cooldown_over && may_fill_pool && is_gain(shard.upper_stored_bytes, kMinUrgentGain)) return plan;
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
     if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments || has_plaintext_to_encrypt))

@@ -28,6 +28,16 @@ protected:
         }
         harness->flush_records();
     }
+    // An idle shard can leave up to a sixteenth of its bytes unmerged, which live_bytes omits. In a full pool, any
+    // discard starts a pass that counts them.
+    void count_all_live_bytes() {
+        const uint64_t capacity = std::exchange(harness->pool_capacity, get_usage().live_bytes / 0.86);
+        discard_blocks(kBlockCount - 1, kBlockCount);
+        simulation.run_for(5s);
+        EXPECT_EQ(get_usage().unmerged_bytes, 0);
+        harness->pool_capacity = capacity;
+        simulation.run_for(1s);
+    }
     bool wait_until_stored_at_most(uint64_t size, Duration timeout = 10s) {
         return simulation.run_until([&] { return storage.get_stored_bytes() <= size; }, timeout);
     }
@@ -145,6 +155,7 @@ TEST_F(Collection, ReclaimsTheGarbageOfAnIdleShardAfterATakeover) {
 }
 
 TEST_F(Collection, SmallDiscardEndsAFullPool) {
+    count_all_live_bytes();
     harness->pool_capacity = get_usage().live_bytes / 0.851;
     simulation.run_for(10s);
     ASSERT_TRUE(get_store().is_full());
@@ -170,6 +181,7 @@ TEST_F(Collection, CountsOverwritesWithZerosInABusyShardBeforeThePoolIsFull) {
 }
 
 TEST_F(Collection, SmallOverwriteWithZerosEndsAFullPool) {
+    count_all_live_bytes();
     write_zero_blocks(kBlockCount / 200);
     harness->pool_capacity = get_usage().live_bytes / 0.851;
     simulation.run_for(10s);
