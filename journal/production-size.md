@@ -3,7 +3,9 @@
 With 950,000 strips per drive, `healthy` came 126 s after a power cut, and a failback paused a worker for up to 221 ms.
 
 - The audit listed one page at a time. It now lists 32 key ranges at once. The boundaries come from the live sets, since one
-  range per shard would stay serial for a single large shard.
+  range per shard would stay serial for a single large shard. The first version gained nothing after a restart: the drive began
+  an audit before it had any live set, and finished that serial one first (16 s for 160 pages in the unit test). That audit
+  now ends when the last set arrives.
 - Orphan sweeps listed the whole bucket at 2 s, 4 s and so on. The interval is now at least 10 ms per segment.
 - Whoever dropped the last reference to a run freed its cached pages. The manifest now keeps that reference and disposes of it in
   the background. A deleter that posts to an executor was rejected on paper, as a run can outlive the executor.

@@ -43,7 +43,14 @@ Task<> BucketAuditor::run(ArrayId array_id, uint16_t drive) {
         // The loss can include uploads whose segments no live set holds yet.
         if (is_requested) index_.add_uncommitted_suspects(array_id, drive);
         const StripRange range{{array_id, drive}, {array_id, drive, kCatalogShard}};
-        co_await (is_requested ? compare_concurrently(range) : compare_until_request(range));
+        if (!is_requested) {
+            co_await compare_until_request(range);
+        } else if (index_.get_live_sets().is_complete()) {
+            co_await compare_concurrently(range);
+        } else {
+            // Without live sets there are no range boundaries. The last set to arrive requests another audit.
+            co_await await_either(compare_concurrently(range), wait_for_live_sets());
+        }
         completed_request_number_ = request_number;
         index_.get_change_condition().notify_all();
         co_await sleep_for(kMinAuditInterval);
@@ -67,6 +74,10 @@ Task<std::vector<FileEntry>> BucketAuditor::read_page(ObjectPager& pager) {
         }
         co_await requested_.wait_for(backoff.get_next_delay());
     }
+}
+
+Task<> BucketAuditor::wait_for_live_sets() {
+    while (!index_.get_live_sets().is_complete()) co_await requested_.wait();
 }
 
 ObjectPager BucketAuditor::make_pager(const StripRange& range) const {

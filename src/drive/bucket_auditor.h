@@ -38,6 +38,7 @@ private:
 
     Task<> audit_if_live(StripKey key);
     Task<std::vector<FileEntry>> read_page(ObjectPager& pager);
+    Task<> wait_for_live_sets();
     Task<> compare_until_request(StripRange range);
     Task<> compare_concurrently(StripRange range);
     Task<> compare_ranges(std::deque<StripRange>& ranges);

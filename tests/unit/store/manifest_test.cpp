@@ -13,6 +13,7 @@ protected:
         write_blocks(0, 10);
         harness->flush_records();
         state = harness->get_durable_state();
+        state.epoch = Epoch::make(state.epoch.get_counter() + 1, 0, 0);
         const StoreOptions options{.runtime = simulation.get_runtime(),
                                    .config = config,
                                    .log = log.emplace(simulation.get_random(), state),
