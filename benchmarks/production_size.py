@@ -3,7 +3,7 @@
 import dataclasses
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from capacity import define_steady_state
 from controller_faults import TAKEOVER_SETUP, UNDISTURBED_SECONDS, define_takeover, make_result
@@ -65,7 +65,11 @@ def measure_many_strips(request: Request) -> Iterator[Result]:
         yield from measure(dataclasses.replace(request, name=f"{request.name}-{name}", rate=rate), MANY_STRIPS_SETUP)
 
 
-STRIP_FAULTS = {"failover": measure_failover, "failback": measure_failback, "power-cut": measure_power_cut}
+STRIP_FAULTS: dict[str, Callable[[Request, Setup], Iterator[Result]]] = {
+    "failover": measure_failover,
+    "failback": measure_failback,
+    "power-cut": measure_power_cut,
+}
 SCENARIOS = {
     "many-strips": Scenario(
         "failover, failback and a power cut with 950,000 strips per drive, at 2,000 writes/s", measure_many_strips
