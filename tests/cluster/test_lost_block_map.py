@@ -56,10 +56,11 @@ def test_a_hold_with_a_lost_footer_is_partial(damaged_array):
 
 def test_a_partial_hold_waits_for_the_strips_above_a_lost_footer(damaged_array):
     cluster = damaged_array[0].start()
-    cluster.write_volume("ledger", os.urandom(64 * 1024))
+    # Collection would replace a segment that is mostly padding, and the hold would then not need it.
+    cluster.write_volume("ledger", os.urandom(2 * MIB))
     array_id = cluster.wait_until_flushed()["array_id"]
     cluster.stop()
-    path = next((cluster.directory / OBJECT_STORE).glob("*+strips+*"))
+    path = max((cluster.directory / OBJECT_STORE).glob("*+strips+*"), key=lambda strip: strip.stat().st_size)
     path.unlink()
     cluster.start_node(OBJECT_STORE)
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/strips/0"}])
