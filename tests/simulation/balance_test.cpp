@@ -103,7 +103,8 @@ TEST(BalanceTest, TakeoverKeepsBusyShardsOnSeparateWorkers) {
 }
 
 // A move would restart the hold, which here waits for the upload of its manifest.
-void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated) {
+void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated,
+                               bool needs_failback) {
     const auto schedule = [&](Scenario& scenario) {
         RunContext& context = scenario.context;
         scenario.expect_recovery();
@@ -118,7 +119,8 @@ void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, Sepa
 
         denials.clear();
         EXPECT_TRUE(context.wait_until([&] { return hold.get_task_count() == 0; }, 30s));
-        scenario.expect_recovery();  // The denial has also caused a hand-over, and balancing waits for the failback.
+        // The denial has also caused a hand-over, and a move between controllers waits for the failback.
+        if (needs_failback) scenario.expect_recovery();
         const auto are_separated = [&] {
             const std::vector<ShardStatus> shards = scenario.get_status(0).value().shards;
             return shards[0].owner && shards[4].owner && is_separated(shards[0], shards[4])
@@ -131,11 +133,11 @@ void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, Sepa
 }
 
 TEST(BalanceTest, ShardKeepsItsWorkerUntilItHasTakenAPendingHold) {
-    check_moves_wait_for_hold(configure_balancing, have_different_workers);
+    check_moves_wait_for_hold(configure_balancing, have_different_workers, /*needs_failback=*/false);
 }
 
 TEST(BalanceTest, ShardKeepsItsControllerUntilItHasTakenAPendingHold) {
-    check_moves_wait_for_hold(configure_multipath_balancing, have_different_owners);
+    check_moves_wait_for_hold(configure_multipath_balancing, have_different_owners, /*needs_failback=*/true);
 }
 
 }  // namespace
