@@ -107,6 +107,7 @@ Result<Json> assess_upgrade(const Json& status, const Release& release, const st
         if (node.at("name") == node_name) named_node_obstacles = obstacles;
     };
     for (const Json& drive : status.at("drives")) add_node(drive, list_drive_obstacles(drive));
+    for (const Json& spare : status.value("spares", Json::array())) add_node(spare, {});
     const Json& controllers = status.at("controllers");
     for (size_t index = 0; index < kControllerCount; ++index)
         add_node(controllers.at(index), list_controller_obstacles(controllers.at(index), controllers.at(1 - index)));

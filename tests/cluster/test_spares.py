@@ -130,6 +130,8 @@ def test_added_spare_works_with_expansion_replacement_and_secret_rotation(make_c
     cluster.run_cli("drive", "can-stop", "spare-00")
     cluster.kill_nodes("drive-05")
     wait_until_replaced(cluster, "drive-05")
+    for name in ["drive-05", "spare-00", "spare-01"]:
+        assert cluster.run_json("array", "upgrade", "check", name)["can_proceed"]
 
     cluster.run_cli("array", "maintenance", "start", "--duration", "1h")
     assert "refilled" in cluster.run_cli("drive", "replace", "spare-00").stdout
