@@ -7,6 +7,7 @@ DEMO_DIRECTORY ?= build/demo
 SCENARIOS ?= reference
 SEED ?= 1
 SEED_COUNT ?= 100000
+SPARE_SEED_COUNT ?= $$((($(SEED_COUNT) + 19) / 20))
 
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON = /usr/bin/python3
@@ -90,6 +91,8 @@ check-promises: build
 simulate: test-packages
 	$(call build_preset,release,vdarray_simulator)
 	build/release/vdarray_simulator --seed $(SEED) --count $(SEED_COUNT) --jobs $(JOBS)
+	build/release/vdarray_simulator --seed $(SEED) --count $(SPARE_SEED_COUNT) --jobs $(JOBS) --spares
+	build/release/vdarray_simulator --seed $(SEED) --count $(SPARE_SEED_COUNT) --jobs $(JOBS) --spares-with-upgrade --wide
 
 test-mutations: test-packages
 	$(call build_preset,release,all)

@@ -41,6 +41,9 @@ int main(int argument_count, char** arguments) {
         ->check(CLI::IsMember(recoveries));
     app.add_flag_callback(
         "--spares", [&] { options = make_random_spare_options(); }, "Add spares, and drive failures that use them");
+    app.add_flag_callback(
+        "--spares-with-upgrade", [&] { options = make_random_spare_options(/*has_upgrade=*/true); },
+        "As --spares, during a rolling upgrade");
     bool is_wide = false;
     app.add_flag("--wide", is_wide, "Write segments of 12 data and 2 parity strips");
     uint32_t append_thread_count = 0;

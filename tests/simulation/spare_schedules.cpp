@@ -1,6 +1,7 @@
 #include "simulation/spare_schedules.h"
 
 #include "simulation/random_faults.h"
+#include "simulation/random_upgrade.h"
 
 namespace vdarray {
 namespace {
@@ -88,11 +89,17 @@ void fail_drives_until_replacement(Scenario& scenario, RandomFaults& faults) {
     faults.inject_fault(2s, /*must_heal=*/true);
 }
 
-void run_random_spare_schedule(Scenario& scenario) {
+void run_random_spare_schedule(bool has_upgrade, Scenario& scenario) {
     scenario.start_load();
     RandomFaults faults(scenario);
     scenario.expect_recovery();
+    std::optional<RandomUpgrade> upgrade;
+    if (has_upgrade) upgrade.emplace(scenario);
     for (uint64_t count = scenario.context.random.generate_between(1, 3); count > 0; --count) {
+        if (upgrade) {
+            upgrade->run_steps();
+            scenario.expect_recovery();
+        }
         fail_drives_until_replacement(scenario, faults);
         run_fault_rounds(scenario, faults);
         scenario.expect_progress();
@@ -101,6 +108,7 @@ void run_random_spare_schedule(Scenario& scenario) {
         faults.get_bucket_damage().expect_repair();
         scenario.expect_recovery();
     }
+    if (upgrade) upgrade->expect_completion();
     scenario.read_back_volumes();
 }
 
@@ -115,12 +123,12 @@ RunOptions make_spare_options(const DirectedSchedule& schedule, size_t spare_cou
     return options;
 }
 
-RunOptions make_random_spare_options() {
+RunOptions make_random_spare_options(bool has_upgrade) {
     const auto edit_tunables = [](Tunables& tunables) {
         add_spares(tunables.config, 3);
         if (tunables.fault_scope == FaultScope::kDataLoss) tunables.fault_scope = FaultScope::kWithinBudget;
     };
-    return add_slot_tracking({run_random_spare_schedule, edit_tunables});
+    return add_slot_tracking({std::bind_front(run_random_spare_schedule, has_upgrade), edit_tunables});
 }
 
 void expect_slot_generation(Scenario& scenario, size_t index, uint32_t expected_generation) {

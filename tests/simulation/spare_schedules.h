@@ -10,7 +10,7 @@ constexpr Duration kSimulatedSpareTimeout = 2s;
 // Adds `spare_count` spares, and makes the monitors and the fault injector follow the catalog's slots.
 RunOptions make_spare_options(const DirectedSchedule& schedule, size_t spare_count);
 // Alternates the rounds of the random schedule with drive failures that outlast drive.spare_timeout, or nearly do.
-RunOptions make_random_spare_options();
+RunOptions make_random_spare_options(bool has_upgrade = false);
 
 // Requires that the catalog has `expected_generation` for slot `index` soon.
 void expect_slot_generation(Scenario& scenario, size_t index, uint32_t expected_generation);
