@@ -21,3 +21,8 @@ right after an assignment, with two logs lost as well:
 - That query ran beside the election, on the guess that membership makes a replaced drive harmless. It protects the data, but the
   takeover filled a vacant slot with the replaced drive, and the catalog then disconnected it. That left 3 members for good (seeds 106 and 148).
   The query now precedes the takeover. It runs only in a controller that has no catalog, or whose catalog has an eviction, so an ordinary failover does not pay for it.
+- A query before the takeover is not enough. It can reach 5 drives that lack the newest catalog, and is skipped if the controller knows no spare.
+  Both cases had not recovered after 30 s in directed tests. The query is now repeated after the fence, in the catalog's restart check, which every
+  takeover that fills a vacant slot passes through. Generations in the fence replies would also work, but change a message, and make the log layer decode the catalog.
+- A controller without a catalog, or with an outdated one, sent a replaced drive that had become a spare back to its old slot, which reformats and restarts it.
+  Such a spare now gets a slot only from a controller with a role, or, with a generation above 0, from one that reaches the array and has no active peer.

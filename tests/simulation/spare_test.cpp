@@ -7,7 +7,8 @@
 namespace vdarray {
 namespace {
 
-void expect_no_violation(std::function<void(Script&)> steps, size_t spare_count, size_t drive_group_count = 1) {
+void expect_no_violation(std::function<void(Script&)> steps, size_t spare_count, size_t drive_group_count = 1,
+                         bool is_wide = false) {
     const auto run_under_load = [&](Script& script) {
         script.scenario.start_load();
         steps(script);
@@ -17,7 +18,8 @@ void expect_no_violation(std::function<void(Script&)> steps, size_t spare_count,
                                     .drive_group_count = drive_group_count,
                                     .flush_age = 1s,
                                     .has_hosts = true};
-    EXPECT_EQ(run_seed(1, make_spare_options(schedule, spare_count)).violation, std::nullopt);
+    const RunOptions options = make_spare_options(schedule, spare_count);
+    EXPECT_EQ(run_seed(1, is_wide ? add_wide_segments(options) : options).violation, std::nullopt);
 }
 
 void expect_spare_state(Scenario& scenario, const std::string& name, SpareState expected_state) {
@@ -47,6 +49,10 @@ void restart_array(Script& script, const std::map<size_t, LogDamage>& damage = {
     for (const Script::FaultId fault : script.cut_power(damage)) script.injector.heal(fault);
     script.scenario.expect_progress();
     script.scenario.expect_recovery();
+}
+
+void wait_until_assigned(Script& script, size_t index, const std::string& name) {
+    EXPECT_TRUE(script.context.wait_until([&] { return script.scenario.array.drives[index].get_host() == name; }, 10s));
 }
 
 TEST(SpareTest, OutlivesEveryOriginalDrive) {
@@ -85,8 +91,7 @@ TEST(SpareTest, FindsASpareThatOnlyThreeCatalogRootsName) {
     const auto steps = [](Script& script) {
         const Script::FaultId other = script.injector.crash_drive(1, CrashMode::kKill);
         script.injector.crash_drive(0, CrashMode::kKill);
-        EXPECT_TRUE(
-            script.context.wait_until([&] { return script.scenario.array.drives[0].get_host() == "spare-00"; }, 10s));
+        wait_until_assigned(script, 0, "spare-00");
         const std::vector<Script::FaultId> faults = script.cut_power({{2, LogDamage::kBlank}, {3, LogDamage::kBlank}});
         script.injector.heal(other);
         for (const Script::FaultId fault : faults) script.injector.heal(fault);
@@ -98,13 +103,130 @@ TEST(SpareTest, FindsASpareThatOnlyThreeCatalogRootsName) {
 TEST(SpareTest, TakeoverAfterAPowerCutDoesNotAdmitAReplacedDrive) {
     const auto steps = [](Script& script) {
         for (const size_t index : {0, 1}) script.injector.crash_drive(index, CrashMode::kKill);
-        EXPECT_TRUE(
-            script.context.wait_until([&] { return script.scenario.array.drives[0].get_host() == "spare-00"; }, 10s));
+        wait_until_assigned(script, 0, "spare-00");
         script.cut_power({{2, LogDamage::kBlank}, {3, LogDamage::kBlank}});
         script.injector.heal_all();
         script.scenario.expect_recovery();
     };
     expect_no_violation(steps, 2);
+}
+
+TEST(SpareTest, TakeoverDoesNotAdmitAReplacedDriveIfTheNewestCatalogAnswersLast) {
+    const auto steps = [](Script& script) {
+        SimulatedDevice& slow_device = script.scenario.array.drives[6].device;
+        std::vector<Script::FaultId> original_faults;
+        for (const size_t index : {0, 1})
+            original_faults.push_back(script.injector.crash_drive(index, CrashMode::kKill));
+        slow_device.latency = {.minimum = 30ms, .maximum = 30ms};
+        wait_until_assigned(script, 0, "spare-00");
+        const SimulatedDevice::Contents contents_before_assignment = slow_device.contents;
+        const std::vector<Script::FaultId> faults = script.cut_power({{2, LogDamage::kBlank}, {3, LogDamage::kBlank}});
+        slow_device.contents = contents_before_assignment;
+        for (const Script::FaultId fault : original_faults) script.injector.heal(fault);
+        for (size_t index = 0; index < faults.size(); ++index) {
+            if (index != 4 && index != 5) script.injector.heal(faults[index]);
+        }
+        script.wait_for(2s);
+        script.injector.heal_all();
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 2);
+}
+
+TEST(SpareTest, TakeoverDoesNotAdmitAReplacedDriveIfTheControllersKnowNoSpare) {
+    const auto steps = [](Script& script) {
+        for (const size_t index : {0, 1}) script.injector.crash_drive(index, CrashMode::kKill);
+        wait_until_assigned(script, 1, "spare-01");
+        const std::vector<Script::FaultId> faults = script.cut_power({{2, LogDamage::kBlank}, {3, LogDamage::kBlank}});
+        for (SimulatedController& controller : script.scenario.array.controllers)
+            controller.own_config.emplace(script.context.config).spares.clear();
+        for (const Script::FaultId fault : script.injector.list_faults()) {
+            if (fault != faults[0] && fault != faults[1]) script.injector.heal(fault);
+        }
+        script.wait_for(3s);
+        script.injector.heal_all();
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 2);
+}
+
+TEST(SpareTest, ReplacesASpareThatFailsWhileItJoins) {
+    for (const Duration delay : {0ms, 200ms, 400ms, 600ms}) {
+        const auto steps = [delay](Script& script) {
+            script.injector.crash_drive(0, CrashMode::kKill);
+            wait_until_assigned(script, 0, "spare-00");
+            script.wait_for(delay);
+            script.injector.crash_drive(0, CrashMode::kPowerLoss);
+            script.injector.heal(script.crash_controller(0));
+            expect_slot_generation(script.scenario, 0, 2);
+            script.cut_power();
+            script.injector.heal_all();
+            script.scenario.expect_recovery();
+            for (const char* name : {"drive-00", "spare-00"})
+                expect_spare_state(script.scenario, name, SpareState::kAvailable);
+        };
+        expect_no_violation(steps, 2);
+    }
+}
+
+TEST(SpareTest, FormerDriveStaysASpareWhileTheCatalogIsOffline) {
+    const auto steps = [](Script& script) {
+        script.injector.heal(replace_drives(script, {0}).front());
+        expect_spare_state(script.scenario, "drive-00", SpareState::kAvailable);
+        const SimulatedDrive& former_drive = script.scenario.array.drive_nodes[0];
+        const SimulatedProcess* process = &former_drive.get_process();
+        const std::vector<Script::FaultId> faults = script.cut_power();
+        for (const Script::FaultId fault : std::span(faults).last(kControllerCount)) script.injector.heal(fault);
+        script.wait_for(3s);
+        EXPECT_EQ(&former_drive.get_process(), process);
+        script.injector.heal_all();
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ControllerWithAnOutdatedCatalogDoesNotTakeASpare) {
+    const auto steps = [](Script& script) {
+        std::vector<std::string> hosts = {"controller-0", "spare-00"};
+        for (size_t index = 1; index < kDriveGroupSize; ++index)
+            hosts.push_back(script.context.config.drives[index].host);
+        const Script::FaultId original = script.injector.crash_drive(0, CrashMode::kKill);
+        script.injector.partition_controller(1, hosts, LinkDirection::kBoth);
+        expect_slot_generation(script.scenario, 0, 1);
+        script.injector.heal(original);
+        expect_spare_state(script.scenario, "drive-00", SpareState::kAvailable);
+        const SimulatedDrive& former_drive = script.scenario.array.drive_nodes[0];
+        const SimulatedProcess* process = &former_drive.get_process();
+        script.wait_for(3s);
+        EXPECT_EQ(&former_drive.get_process(), process);
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ReplacesTwoDrivesWithHungLogDevicesInEachDriveGroup) {
+    const auto steps = [](Script& script) {
+        const Script::Drives indexes = {1, 2, 8, 9};
+        for (const size_t index : indexes)
+            script.scenario.array.drives[index].device.latency = {.minimum = 1h, .maximum = 1h};
+        for (const size_t index : indexes) expect_slot_generation(script.scenario, index, 1);
+        for (const size_t index : indexes) script.scenario.array.drive_nodes[index].crash(CrashMode::kKill);
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 4, /*drive_group_count=*/2, /*is_wide=*/true);
+}
+
+// While fewer than 12 local disks are complete, a responding drive may hold the last copies of strips.
+TEST(SpareTest, ReplacesFourDrivesWithFailedLocalDisksOnceTwoAreStopped) {
+    const auto steps = [](Script& script) {
+        const Script::Drives indexes = {1, 2, 8, 9};
+        for (const size_t index : indexes)
+            script.scenario.array.drives[index].directory.error = absl::InternalError("injected local disk error");
+        expect_no_replacement(script);
+        for (const size_t index : {1, 8}) script.injector.crash_drive(index, CrashMode::kKill);
+        for (const size_t index : indexes) expect_slot_generation(script.scenario, index, 1);
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 4, /*drive_group_count=*/2, /*is_wide=*/true);
 }
 
 TEST(SpareTest, ReplacedDriveKeepsItsLogUntilTheArrayIsRedundant) {
@@ -194,6 +316,11 @@ TEST_P(RandomSpareTest, PassesEveryCheck) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSpareTest, testing::Range<uint64_t>(1, 21));
+
+TEST(SpareTest, ReplacesDrivesDuringARollingUpgrade) {
+    const RunOptions options = add_wide_segments(make_random_spare_options(/*has_upgrade=*/true));
+    for (const uint64_t seed : {1, 2}) EXPECT_EQ(run_seed(seed, options).violation, std::nullopt);
+}
 
 }  // namespace
 }  // namespace vdarray

@@ -1,6 +1,15 @@
 #include "controller/control_plane/control_components.h"
 
 namespace vdarray {
+namespace {
+
+Task<RestartVerdict> check_catalog_restart(ControlComponents& components, RestartQuery query) {
+    const Status status = co_await components.registry.check_fenced_drives(query.array_id, query.drives);
+    if (!status.ok()) co_return RestartVerdict{status};
+    co_return co_await components.restarts.check_restart(query);
+}
+
+}  // namespace
 
 ControlComponents::ControlComponents(const Options& options, PeerLink::Listener& listener,
                                      Callback<const Catalog&> on_catalog)
@@ -15,7 +24,7 @@ ControlComponents::ControlComponents(const Options& options, PeerLink::Listener&
       peer(runtime, config, listener),
       catalog_store(runtime, peer),
       catalog_takeover(config, options.context.controller, kCatalogShard,
-                       [this](RestartQuery query) { return restarts.check_restart(query); }),
+                       std::bind_front(check_catalog_restart, std::ref(*this))),
       catalog(runtime.replace_object_store(catalog_store), config, drives.get_catalog_drive_group(), catalog_takeover,
               peer, workers, std::move(on_catalog)),
       registry(runtime, config, drives, catalog),

@@ -17,6 +17,8 @@ namespace {
 
 // The process has exited, so nothing renews the record.
 constexpr Duration kExitRecordLifetime = 30s;
+// Exceeds the transfer time of 7 large catalogs. The query of a silent drive fails after array.failure_timeout.
+constexpr Duration kFencedCatalogQueryTimeout = 30s;
 
 }  // namespace
 
@@ -110,18 +112,39 @@ Task<> DriveRegistry::run_device_id_updates() {
     }
 }
 
-// After a power cut, a takeover can make a replaced drive a member that it depends on. It also needs all 7 drives, and
-// a spare that has lost its log device does not know its slot. Other takeovers skip the queries.
+// After a power cut, a takeover needs all 7 drives, and a spare that has lost its log device does not know its slot.
+// Other takeovers skip the queries.
 Task<> DriveRegistry::discover_slot_holders(ArrayId array_id) {
     if (has_applied_catalog_ ? catalog_.get_snapshot()->topology.evicted_drives.empty() : spares_.list_spares().empty())
         co_return;
-    const Topology topology =
+    const NewestTopology newest =
         co_await query_newest_topology(drives_.get_catalog_drive_group(), array_id, config_.array.failure_timeout);
+    adopt_slot_holders(newest.topology, array_id);
+}
+
+// The takeover can fill a vacant slot with a replaced drive, and would lose its quorum when the catalog disconnects
+// that drive. The fence can have reached drives with a newer catalog than discover_slot_holders found.
+Task<Status> DriveRegistry::check_fenced_drives(ArrayId array_id, std::array<Member, kDriveGroupSize> fenced_drives) {
+    if (catalog_.get_log() != nullptr) co_return Status();
+    DriveGroup& drive_group = drives_.get_catalog_drive_group();
+    const NewestTopology newest = co_await query_newest_topology(drive_group, array_id, kFencedCatalogQueryTimeout);
+    bool has_changed = adopt_slot_holders(newest.topology, array_id);
+    const SlotMask confirmed_slots = newest.replied_slots & drive_group.get_live_members(fenced_drives);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+        has_changed |= !fenced_drives[slot].is_vacant() && !has_slot(confirmed_slots, slot);
+    co_return has_changed ? absl::AbortedError("a fenced drive has been replaced or has failed") : Status();
+}
+
+bool DriveRegistry::adopt_slot_holders(const Topology& topology, ArrayId array_id) {
+    bool has_changed = false;
     for (size_t index = 0; index < std::min(topology.drives.size(), directory_.get_drive_count()); ++index) {
         const SlotHolder holder{topology.drives[index], topology.get_slot_generation(index), array_id,
                                 /*is_tentative=*/true};
-        if (holder.generation > get_slot_generation(index)) move_slot(index, holder);
+        if (holder.generation <= get_slot_generation(index)) continue;
+        move_slot(index, holder);
+        has_changed = true;
     }
+    return has_changed;
 }
 
 uint32_t DriveRegistry::get_slot_generation(size_t index) const {
@@ -152,7 +175,9 @@ Result<AnnounceDrive::Reply> DriveRegistry::handle_announcement(const NodeIdenti
         return AnnounceDrive::Reply{};
     }
     const DriveSlot slot{drive.index, announcement.slot_generation};
-    if (const std::optional<DriveSlot> new_slot = find_new_slot(drive, slot)) return AnnounceDrive::Reply{new_slot};
+    const bool is_former_drive = slot.is_spare() && announcement.was_replaced;
+    const std::optional<DriveSlot> new_slot = find_new_slot(drive, slot);
+    if (new_slot && (!is_former_drive || can_assign_former_drive(*new_slot))) return AnnounceDrive::Reply{new_slot};
     if (slot.is_spare()) {
         spares_.record_announcement(drive, announcement);
         return AnnounceDrive::Reply{};
@@ -171,6 +196,13 @@ Result<AnnounceDrive::Reply> DriveRegistry::handle_announcement(const NodeIdenti
         RETURN_IF_ERROR(handle_current_generation(drive, announcement));
     }
     return AnnounceDrive::Reply{};
+}
+
+// The configuration file and an outdated catalog still list a replaced drive in the slot that it has lost.
+bool DriveRegistry::can_assign_former_drive(DriveSlot slot) const {
+    if (catalog_.has_role()) return true;
+    const bool is_peer_active = drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_active;
+    return slot.generation > 0 && is_array_confirmed(0) && !is_peer_active;
 }
 
 // Only the leader makes a replaced drive discard its log. Any controller directs a node to its assigned slot.

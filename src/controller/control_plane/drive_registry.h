@@ -20,6 +20,8 @@ public:
     Result<AnnounceDrive::Reply> handle_announcement(const NodeIdentity& drive, const AnnounceDrive& announcement);
     // Call before a takeover of the catalog. Connects to the spares that the drives' newest catalog names.
     Task<> discover_slot_holders(ArrayId array_id);
+    // Call after the catalog's fence. Gives kAborted if the newest catalog on `fenced_drives` has replaced one of them.
+    Task<Status> check_fenced_drives(ArrayId array_id, std::array<Member, kDriveGroupSize> fenced_drives);
     // See ControllerNode.
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives);
     SparePool& get_spares() { return spares_; }
@@ -27,6 +29,9 @@ public:
 private:
     uint32_t get_slot_generation(size_t index) const;
     void move_slot(size_t index, const SlotHolder& holder);
+    // Returns whether a slot has changed.
+    bool adopt_slot_holders(const Topology& topology, ArrayId array_id);
+    bool can_assign_former_drive(DriveSlot slot) const;
     std::optional<DriveSlot> find_new_slot(const NodeIdentity& drive, DriveSlot slot) const;
     Status handle_higher_generation(const NodeIdentity& drive, const AnnounceDrive& announcement);
     Status handle_current_generation(const NodeIdentity& drive, const AnnounceDrive& announcement);

@@ -27,19 +27,22 @@ Task<Result<size_t>> count_drive_groups(DriveGroup& drives, size_t slot, size_t 
 
 }  // namespace
 
-Task<Topology> query_newest_topology(DriveGroup& catalog_drives, ArrayId array_id, Duration timeout) {
+Task<NewestTopology> query_newest_topology(DriveGroup& catalog_drives, ArrayId array_id, Duration timeout) {
     Root newest_root;
-    const auto keep_newer_root = [&](const Result<Response<QueryShard::Reply>>& response) {
+    SlotMask replied_slots = 0;
+    const auto keep_newer_root = [&](size_t slot, const Result<Response<QueryShard::Reply>>& response) {
+        if (response.ok()) replied_slots |= get_slot_bit(slot);
         if (!response.ok() || !response->body.root || response->body.root->array_id != array_id) return;
         if (response->body.root->get_version() > newest_root.get_version()) newest_root = *response->body.root;
     };
     std::vector<Task<>> queries;
     queries.reserve(kDriveGroupSize);
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
-        queries.push_back(forward_result(catalog_drives.call(slot, QueryShard{kCatalogShard}), keep_newer_root));
+        queries.push_back(forward_result(catalog_drives.call(slot, QueryShard{kCatalogShard}),
+                                         std::bind_front(keep_newer_root, slot)));
     co_await await_with_timeout(await_all(std::move(queries)), timeout);
     const Result<Catalog> catalog = decode_catalog(newest_root.checkpoint.state);
-    co_return catalog.ok() ? catalog->topology : Topology();
+    co_return NewestTopology{catalog.ok() ? catalog->topology : Topology(), replied_slots};
 }
 
 // A replaced drive can lack a root, which only raises its count, so the lowest count of a write quorum is right.

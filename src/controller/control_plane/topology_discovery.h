@@ -7,8 +7,13 @@
 
 namespace vdarray {
 
+struct NewestTopology {
+    Topology topology;
+    SlotMask replied_slots = 0;
+};
+
 // Returns the topology in the highest catalog root of the responding drives, which can be uncommitted, or an empty one.
-Task<Topology> query_newest_topology(DriveGroup& catalog_drives, ArrayId array_id, Duration timeout);
+Task<NewestTopology> query_newest_topology(DriveGroup& catalog_drives, ArrayId array_id, Duration timeout);
 
 // The number of drive groups follows from the roots that the catalog's members hold. `config` supplies only names and
 // addresses. Gives kUnavailable if too few members answer, and kFailedPrecondition if `config` lists too few drives.
