@@ -274,9 +274,11 @@ SlotMask ShardLog::get_vacant_slots() const {
 }
 
 // An eviction is suspended while the other members are too few for writes, as the catalog may be unable to cancel it.
+// A data shard still keeps a vacated slot vacant, because the leader may have given it to a spare meanwhile.
 SlotMask ShardLog::get_evicted_slots() const {
     const SlotMask slots = runtime_.directory->get_evicted_slots(drives_.get_index());
-    return slots != 0 && count_slots(queue_.get_voters() & ~slots) >= kFenceQuorum ? slots : 0;
+    if (slots == 0 || count_slots(queue_.get_voters() & ~slots) >= kFenceQuorum) return slots;
+    return get_root().shard == kCatalogShard ? 0 : slots & get_vacant_slots();
 }
 
 SlotMask ShardLog::get_candidate_slots() const {

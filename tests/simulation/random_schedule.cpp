@@ -50,9 +50,9 @@ void inject_rapid_faults(Scenario& scenario, RandomFaults& faults) {
 
 // The array then does not depend on the node at `host`.
 bool is_replaced(const Config& config, const std::string& host) {
-    return std::ranges::count(config.controllers, host, &NodeConfig::host) +
-               std::ranges::count(config.drives, host, &NodeConfig::host) ==
-           0;
+    return !host.empty() && std::ranges::count(config.controllers, host, &NodeConfig::host) +
+                                    std::ranges::count(config.drives, host, &NodeConfig::host) ==
+                                0;
 }
 
 // A drive probes an operation that it does not use only every 10 s.
