@@ -112,7 +112,8 @@ public:
                 .audit_number = status_.audit_number,
                 .bucket_identity = guard_.get_identity(),
                 .verification = verifier_.get_progress(),
-                .write_error = local_strips_.get_write_error()};
+                .write_error = local_strips_.get_write_error(),
+                .repaired_object_count = static_cast<uint64_t>(metrics_.object_repair_count.Value())};
     }
 
 private:

@@ -71,10 +71,12 @@ struct LocalDiskStatus {
     BucketIdentity bucket_identity = BucketIdentity::kVerified;
     StripVerification verification;
     std::string write_error;  // Of the latest write of a strip file. Empty if it succeeded.
+    uint64_t repaired_object_count = 0;
 
     VDARRAY_TAGGED_FIELDS(capacity_bytes, used_bytes, is_reconciled, is_complete, refill_remaining_bytes,
                           refill_bytes_per_second, repaired_strip_count, absent_object_count, lost_strip_count,
-                          foreign_strip_count, audit_number, bucket_identity, verification, write_error)
+                          foreign_strip_count, audit_number, bucket_identity, verification, write_error,
+                          repaired_object_count)
 };
 
 // The part of a drive's root of one shard that shows which drives a takeover needs.

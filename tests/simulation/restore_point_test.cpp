@@ -94,6 +94,31 @@ TEST(RestorePointTest, LongFlushAgeKeepsAWriteUnflushed) {
     expect_no_violation(steps, /*flush_age=*/1h);
 }
 
+TEST(RestorePointTest, LossOfObjectsReplacesAnOutdatedRestorePointBeforeTheFlushAge) {
+    const auto steps = [](Script& script) {
+        const auto flush_first_shard = [&] {
+            script.write(script.connect(0));
+            script.restart_drives({0});
+            script.scenario.expect_recovery();
+            script.wait_for(2s);
+        };
+        flush_first_shard();
+        // The shards of the other drive group stay unflushed.
+        for (ShardId shard = 1; shard < 4; ++shard) script.write(script.connect(1, shard));
+        const std::vector<RestorePointKey> keys = list_restore_points(script.scenario);
+        flush_first_shard();
+        ASSERT_EQ(list_restore_points(script.scenario), keys);
+        std::erase_if(script.context.simulation.get_bucket().objects, [](const auto& object) {
+            const std::optional<StripKey> key = parse_object_key(object.first);
+            return key && key->drive == 1;
+        });
+        script.restart_drives({1});
+        EXPECT_TRUE(script.context.wait_until([&] { return list_restore_points(script.scenario) != keys; }, 10s));
+    };
+    const DirectedSchedule schedule{.steps = steps, .shard_count = 4, .drive_group_count = 2};
+    EXPECT_EQ(run_seed(1, make_run_options(schedule)).violation, std::nullopt);
+}
+
 TEST(RestorePointTest, AgeCountsUntilTheManifestIsUploaded) {
     expect_no_violation([](Script& script) {
         deny_uploads(script, get_restore_points_prefix(script.scenario.array_id));

@@ -74,9 +74,24 @@ bool RestorePointPublisher::is_restore_point_due(std::span<const MarkerReport> r
     const Duration age = std::max(get_catalog_log().get_restore_point_age(),
                                   std::ranges::max(reports, {}, &MarkerReport::restore_point_age).restore_point_age);
     if (age >= kMarkerAgeFraction * options_.config.store.flush_age) return true;
+    const bool have_shards_changed = !std::ranges::equal(reports, published_positions_, {}, &MarkerReport::position);
+    // The drives repair only live objects, and the last restore point can also have lost others.
+    if (detect_object_repair() && have_shards_changed) return true;
     // A restore point that needs no flush is cheap. After a collection, it also frees the garbage in the bucket.
-    return std::ranges::all_of(reports, &MarkerReport::is_flushed) &&
-           (is_catalog_changed || !std::ranges::equal(reports, published_positions_, {}, &MarkerReport::position));
+    return std::ranges::all_of(reports, &MarkerReport::is_flushed) && (is_catalog_changed || have_shards_changed);
+}
+
+bool RestorePointPublisher::detect_object_repair() {
+    const std::vector<DriveStatus> drives = options_.get_drive_statuses();
+    if (std::ranges::any_of(drives, is_uploading_strips)) return false;
+    repaired_object_counts_.resize(drives.size());
+    bool has_repair = false;
+    for (size_t index = 0; index < drives.size(); ++index) {
+        if (!drives[index].is_responding) continue;
+        const uint64_t count = drives[index].report.local_disk.repaired_object_count;
+        has_repair |= std::exchange(repaired_object_counts_[index], count) != count && count > 0;
+    }
+    return has_repair;
 }
 
 bool RestorePointPublisher::has_catalog_changed() {

@@ -41,6 +41,8 @@ private:
     Task<> run_publications();
     bool is_restore_point_due(std::span<const MarkerReport> reports);
     bool has_catalog_changed();
+    // Returns whether the drives have completed a repair of lost objects since the last call.
+    bool detect_object_repair();
     Task<> publish_restore_point();
     Task<> run_checks();
     Task<Status> check_manifests(bool reads_manifest);
@@ -56,6 +58,7 @@ private:
     ManifestState manifest_state_ = ManifestState::kUnchecked;
     uint64_t checked_request_count_ = 0;  // See RootBackup::get_verification_request_count.
     std::vector<RestorePointKey> foreign_keys_;
+    std::vector<uint64_t> repaired_object_counts_;  // By drive index.
     uint64_t request_number_ = 0;
     uint64_t completed_request_number_ = 0;
     Condition published_;
