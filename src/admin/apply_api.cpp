@@ -1,5 +1,7 @@
 #include "admin/apply_api.h"
 
+#include <spdlog/spdlog.h>
+
 #include "admin/attachments.h"
 #include "admin/catalog_change.h"
 #include "admin/label_api.h"
@@ -155,16 +157,36 @@ Status enforce_removals(BlockingController& controller, const CatalogSnapshot& c
                       get_message(status));
 }
 
+std::string_view get_name(ChangeAction action) {
+    return std::array{"create", "change", "delete", "grant", "revoke"}.at(static_cast<size_t>(action));
+}
+
+std::string format_change(const PlannedChange& change) {
+    return fmt::format("{} {} {}{}{}", get_name(change.action), change.kind, change.name,
+                       change.details.empty() ? "" : ": ", change.details);
+}
+
+// The request does not name what it removes.
+std::string summarize_plan(const Plan& plan, bool is_dry_run) {
+    constexpr size_t kMaxSize = 200;
+    std::string summary = fmt::format("{} change(s){}", plan.size(), is_dry_run ? " in a dry run" : "");
+    for (const PlannedChange& change : plan) {
+        if (change.action != ChangeAction::kDelete && change.action != ChangeAction::kRevoke) continue;
+        summary += ", " + format_change(change);
+        if (summary.size() > kMaxSize) return summary.substr(0, kMaxSize) + "...";
+    }
+    return summary;
+}
+
 Json describe_plan(const Plan& plan, bool is_dry_run) {
-    constexpr std::array kActionNames = {"create", "change", "delete", "grant", "revoke"};
     Json changes = Json::array();
     for (const PlannedChange& change : plan) {
-        changes.push_back({{"action", kActionNames.at(static_cast<size_t>(change.action))},
+        changes.push_back({{"action", get_name(change.action)},
                            {"kind", change.kind},
                            {"name", change.name},
                            {"details", change.details}});
     }
-    return {{"dry_run", is_dry_run}, {"changes", std::move(changes)}};
+    return {{"dry_run", is_dry_run}, {"summary", summarize_plan(plan, is_dry_run)}, {"changes", std::move(changes)}};
 }
 
 Result<Json> apply_request(BlockingController& controller, const ApiRequest& request) {
@@ -195,6 +217,7 @@ Result<Json> apply_request(BlockingController& controller, const ApiRequest& req
             return record_name_changes(edited, make_plan_scope(*plan), base_version);
         });
         RETURN_IF_ERROR(catalog.status());
+        for (const PlannedChange& change : *plan) spdlog::info("apply by {}: {}", request.user, format_change(change));
     }
     if (should_prune) RETURN_IF_ERROR(enforce_removals(controller, *catalog, *plan));
     return describe_plan(*plan, is_dry_run);

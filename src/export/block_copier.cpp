@@ -86,7 +86,7 @@ private:
 ShardReader::ShardReader(const Runtime& thread_runtime, const ShardSource& shard_source)
     : runtime(thread_runtime),
       source(shard_source),
-      segments(source.is_in_source_bucket ? runtime.replace_object_store(*runtime.source_object_store) : runtime,
+      segments(source.bucket != nullptr ? runtime.replace_object_store(*(runtime.*source.bucket)) : runtime,
                source.address, source.drive_count) {}
 
 // Credentials need to cover an ancestor only in the bucket that has it.

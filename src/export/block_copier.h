@@ -17,8 +17,8 @@ using BucketTaskRunner = std::function<Status(const std::function<Task<Status>(R
 struct ShardSource {
     ShardAddress address;
     size_t drive_count = 0;
-    bool is_in_source_bucket = false;   // In Runtime::source_object_store.
-    std::vector<ArrayId> ancestor_ids;  // Their prefixes hold some of its strips.
+    ObjectStore* Runtime::* bucket = nullptr;  // Null: Runtime::object_store.
+    std::vector<ArrayId> ancestor_ids;         // Their prefixes hold some of its strips.
     KeyRing keys;
 };
 

@@ -88,7 +88,10 @@ private:
         }
         const ArraySummary& array = *std::ranges::max_element(
             *arrays, {}, [](const ArraySummary& copy) { return copy.selected.catalog_state.has_value(); });
-        source_.is_in_source_bucket = array.object_store != &runtime.object_store;
+        source_.bucket = nullptr;
+        for (const auto bucket : {&Runtime::source_object_store, &Runtime::replica_object_store}) {
+            if (runtime.*bucket == array.object_store) source_.bucket = bucket;
+        }
         const std::optional<SnapshotName> parts = SnapshotName::parse(options_.name);
         co_return co_await inspect_restore_point(
             runtime, config_, array, {.extends_volumes = true, .volume_name = parts ? parts->volume : options_.name});

@@ -95,6 +95,7 @@ def test_a_file_is_planned_applied_changed_and_pruned(cluster):
     assert list_changes(cluster, changed, "--prune") == []
     assert list(cluster.list_volumes()) == ["data", "log", "foreign"]
     assert {name: host["volumes"] for name, host in get_hosts(cluster).items()} == {"db-1": ["data", "foreign"]}
+    assert "ok: 3 change(s), delete host unlisted, delete volume unlisted" in cluster.run_cli("events").stdout
     cluster.run_cli("volume", "undelete", "unlisted")
 
 

@@ -199,8 +199,8 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
     contents = fill_volumes(cluster)
     array_id = cluster.wait_until_flushed()["array_id"]
     wait_until_restorable(cluster)
-    for command in ["create", "restore"]:
-        assert run_vdarray("array", command, "--config", cluster.config_path, check=False).returncode == 1
+    for command, expected_status in [("create", 3), ("restore", 1)]:
+        assert run_vdarray("array", command, "--config", cluster.config_path, check=False).returncode == expected_status
     cluster.stop()
     for name in DRIVES:
         shutil.rmtree(cluster.directory / name)

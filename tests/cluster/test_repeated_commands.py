@@ -55,7 +55,7 @@ def test_a_repeated_setting_succeeds(shared_cluster):
     for command in ["volume resize set --size 2GiB", "volume limit set --iops 5", "volume limit --group set --quota 1G",
                     "host grant set set", "host revoke set set", "host set set --multi-conn", "volume label set a=b",
                     "snapshot schedule set set --every 1d --keep 1", "array maintenance end", "array upgrade finalize",
-                    "controller resume controller-0"]:
+                    "controller drain controller-0", "controller resume controller-0", "cluster up"]:
         for _ in range(2):
             shared_cluster.run_cli(*command.split())
     shared_cluster.run_cli("snapshot", "unschedule", "set")

@@ -555,6 +555,7 @@ paths:
                 type: object
                 properties:
                   dry_run: {type: boolean}
+                  summary: {type: string, description: The audit log records it.}
                   changes:
                     type: array
                     items:

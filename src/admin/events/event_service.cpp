@@ -86,7 +86,8 @@ Result<Json> EventService::run_change(const AuditedRequest& request, bool is_rec
     if (is_refusal(result.status())) {
         record_refusal(request, result.status(), change->id);
     } else {
-        change->result = format_change_result(result.status());
+        change->result = format_change_result(result.status(),
+                                              result.ok() && result->is_object() ? result->value("summary", "") : "");
         controller_.call([&](auto&) { return recorder_.finish_change(*change); });
     }
     return result;

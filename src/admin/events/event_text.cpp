@@ -42,7 +42,10 @@ ArrayEvent make_change_event(const AuditedRequest& request) {
             .description = sanitize_event_text(request.description, kMaxChangeSize)};
 }
 
-std::string format_change_result(const Status& status) { return status.ok() ? "ok" : format_result("unknown", status); }
+std::string format_change_result(const Status& status, std::string_view summary) {
+    if (!status.ok()) return format_result("unknown", status);
+    return summary.empty() ? "ok" : sanitize_event_text(fmt::format("ok: {}", summary), kMaxResultSize);
+}
 
 ArrayEvent make_refusal_event(const AuditedRequest& request, const Status& reason) {
     return {.kind = EventKind::kRefusal,

@@ -19,7 +19,8 @@ std::string sanitize_event_text(std::string_view text, size_t max_size);
 
 ArrayEvent make_change_event(const AuditedRequest& request);
 // `status` is not a refusal.
-std::string format_change_result(const Status& status);
+// `summary` is the field of that name in a successful reply, if it has one.
+std::string format_change_result(const Status& status, std::string_view summary = {});
 ArrayEvent make_refusal_event(const AuditedRequest& request, const Status& reason);
 // Writes a line to the node's log.
 void log_event(const ArrayEvent& event);

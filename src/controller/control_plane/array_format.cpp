@@ -1,5 +1,6 @@
 #include "controller/control_plane/array_format.h"
 
+#include "common/error_code.h"
 #include "controller/control_plane/slot_holder.h"
 #include "encryption/data_keys.h"
 #include "io/retry.h"
@@ -131,6 +132,16 @@ Task<Result<bool>> ArrayFormatter::has_served_elsewhere(ArrayId array_id) {
     co_return !strips->objects.empty();
 }
 
+Task<bool> ArrayFormatter::is_array_complete() {
+    std::set<ArrayId> array_ids;
+    for (const std::unique_ptr<DriveGroup>& drive_group : drive_groups_) {
+        if (!(co_await wait_for_drives(*drive_group)).ok()) co_return false;
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) array_ids.insert(drive_group->get_report(slot).array_id);
+    }
+    if (array_ids.size() != 1 || array_ids.contains(0)) co_return false;
+    co_return (co_await has_served_elsewhere(*array_ids.begin())).value_or(false);
+}
+
 bool ArrayFormatter::is_first_group_formatted() const {
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (drive_groups_.front()->get_report(slot).array_id == 0) return false;
@@ -220,6 +231,8 @@ Task<Status> ArrayFormatter::write_objects(const std::map<ShardId, Root>& roots)
 Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     ArrayFormatter formatter(runtime, config);
     const Result<Root> started_root = co_await formatter.inspect_drives();
+    if (absl::IsAlreadyExists(started_root.status()) && co_await formatter.is_array_complete())
+        co_return mark_already_applied(started_root.status());
     CO_RETURN_IF_ERROR(started_root.status());
     const ArrayId started_id = started_root->array_id;
     if (started_root->epoch > kCreationEpoch) {

@@ -14,6 +14,8 @@ public:
     // Returns the newest root of an array whose formatting has begun, or a default root if every drive is blank. Gives
     // kAlreadyExists if a drive belongs to an array that has been in service.
     Task<Result<Root>> inspect_drives();
+    // True if every drive belongs to one array, which has served with the configured bucket.
+    Task<bool> is_array_complete();
     bool is_first_group_formatted() const;
     // Returns an epoch for a restore, with at least `min_counter`, that is higher than that of any earlier attempt.
     Epoch choose_restore_epoch(uint32_t min_counter) const;
