@@ -92,7 +92,7 @@ Status read_document(std::string_view text, NodeTables node_tables, Config& conf
         return validate_config(config);
     RETURN_IF_ERROR(validate_object_store(config.object_store));
     const std::optional<Config::ObjectStore> source = config.get_source_object_store();
-    return source ? validate_object_store(*source) : Status();
+    return source ? validate_object_store(*source, "restore_source") : Status();
 }
 
 template <typename Settings>
