@@ -20,8 +20,9 @@ void read_optional_field(const Json& body, const char* field, std::optional<T>& 
 
 Status read_optional_labels(const Json& body, std::optional<LabelChanges>& labels) {
     Result<LabelChanges> changes = read_labels(body);
-    if (changes.ok() && body.contains("labels")) labels = *std::move(changes);
-    return changes.status();
+    RETURN_IF_ERROR(changes.status());
+    if (body.contains("labels")) labels = *std::move(changes);
+    return {};
 }
 
 Status read_entry(const Json& body, DesiredVolume& volume) {
@@ -200,8 +201,9 @@ Result<Json> apply_request(BlockingController& controller, const ApiRequest& req
                               [plan, state = std::make_shared<const DesiredState>(*std::move(state)),
                                time_ms = controller.get_unix_time_ms()](Catalog& catalog) {
                                   Result<Plan> changes = apply_desired_state(catalog, *state, time_ms);
-                                  if (changes.ok()) *plan = *std::move(changes);
-                                  return changes.status();
+                                  RETURN_IF_ERROR(changes.status());
+                                  *plan = *std::move(changes);
+                                  return Status();
                               });
 
     Result<CatalogSnapshot> catalog = controller.read_catalog();

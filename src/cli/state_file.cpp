@@ -75,7 +75,7 @@ Result<Json> convert_seconds(const std::string& text) {
 }
 
 Result<Json> convert_labels(const toml::node& node) {
-    const Status error = absl::InvalidArgumentError(
+    Status error = absl::InvalidArgumentError(
         R"(write it as { team = "payments" }, with quotes around each value and around a key that has a dot)");
     if (!node.is_table()) return error;
     Json labels = Json::object();
