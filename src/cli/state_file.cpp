@@ -2,10 +2,10 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <span>
 
+#include "common/toml_document.h"
 #include "common/units.h"
 
 namespace vdarray {
@@ -149,15 +149,9 @@ Status read_entry(const toml::table& table, const std::string& table_name, State
 }
 
 Status read_document(std::string_view text, StateFile& file) {
-    toml::table document;
-    try {
-        document = toml::parse(text);
-    } catch (const toml::parse_error& error) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "line {}: {}. The file must be TOML in UTF-8, with quotes around text, sizes and durations",
-                          error.source().begin.line, error.description());
-    }
-    for (const auto& [key, node] : document) {
+    const Result<toml::table> document = parse_toml_document(text);
+    RETURN_IF_ERROR(document.status());
+    for (const auto& [key, node] : *document) {
         const std::string name(key.str());
         if (get_table_keys(name).empty()) {
             return make_line_error(

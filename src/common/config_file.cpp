@@ -2,13 +2,13 @@
 
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <sstream>
 
 #include "common/config_table.h"
 #include "common/config_validation.h"
 #include "common/files.h"
+#include "common/toml_document.h"
 
 namespace vdarray {
 namespace {
@@ -76,14 +76,9 @@ Status extract_nodes(toml::table& document, std::string_view name, std::vector<N
 }
 
 Status read_document(std::string_view text, NodeTables node_tables, Config& config) {
-    toml::table document;
-    try {
-        document = toml::parse(text);
-    } catch (const toml::parse_error& error) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "line {}: {}. The file must be TOML in UTF-8, with quotes around text, sizes and durations",
-                          error.source().begin.line, error.description());
-    }
+    Result<toml::table> parsed = parse_toml_document(text);
+    RETURN_IF_ERROR(parsed.status());
+    toml::table& document = *parsed;
     RETURN_IF_ERROR(extract_nodes(document, "controllers", config.controllers));
     RETURN_IF_ERROR(extract_nodes(document, "drives", config.drives));
     RETURN_IF_ERROR(extract_nodes(document, "spares", config.spares));
