@@ -5,9 +5,11 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kMinRetryDelay = 20ms;
+// A segment waits for the slowest of its uploads, so the first retries are prompt.
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kUnitWindowDelay = 20ms;  // The least delay at a window of 1.
 constexpr Duration kMaxRetryDelay = 640ms;
-constexpr double kMinWindow = 1.0 * kMinRetryDelay / kMaxRetryDelay;
+constexpr double kMinWindow = 1.0 * kUnitWindowDelay / kMaxRetryDelay;
 constexpr double kDecreaseFactor = 0.9;
 constexpr double kIncreaseFactor = 1.075;
 // After this many answers in a row the throttling has probably ended, and each further one doubles the window.
@@ -17,6 +19,8 @@ constexpr Duration kWindowResetDelay = 3s;
 constexpr int kRetriesPerAnswer = 4;
 // After this long without an answer, callers get their errors, so that they can use another source or report an outage.
 constexpr Duration kOutageDuration = 3s;
+// At the least window only 6 attempts fit in that time, and a rate limit can reject them all.
+constexpr size_t kOutageAttemptCount = 14;
 
 }  // namespace
 
@@ -44,10 +48,12 @@ void RequestLimiter::record_answer() {
     window_ = std::min(window_ * (has_recovered ? 2 : kIncreaseFactor), kMaxWindow);
     retry_budget_ = std::min(retry_budget_ + kRetriesPerAnswer, kMaxRetryBudget);
     throttled_since_.reset();
+    consecutive_throttled_count_ = 0;
 }
 
 void RequestLimiter::record_throttling() {
     consecutive_answer_count_ = 0;
+    ++consecutive_throttled_count_;
     window_ = std::max(window_ * kDecreaseFactor, kMinWindow);
     throttled_since_ = throttled_since_.value_or(clock_.get_time());
     reset_timer_.start(kWindowResetDelay, [this] {
@@ -57,7 +63,9 @@ void RequestLimiter::record_throttling() {
 }
 
 bool RequestLimiter::try_spend_retry_budget() {
-    if (retry_budget_ == 0 || get_throttled_duration() >= kOutageDuration) return false;
+    const bool is_outage =
+        get_throttled_duration() >= kOutageDuration && consecutive_throttled_count_ >= kOutageAttemptCount;
+    if (retry_budget_ == 0 || is_outage) return false;
     --retry_budget_;
     return true;
 }
@@ -69,7 +77,7 @@ Duration RequestLimiter::get_backoff_delay(int retry_count) {
 
 Duration RequestLimiter::get_retry_delay(int retry_count, Random& random) const {
     const Duration limit =
-        std::max(get_backoff_delay(retry_count), std::chrono::duration_cast<Duration>(kMinRetryDelay / window_));
+        std::max(get_backoff_delay(retry_count), std::chrono::duration_cast<Duration>(kUnitWindowDelay / window_));
     return limit - Duration(random.generate_below(limit.count() / 2 + 1));
 }
 

@@ -40,6 +40,7 @@ private:
     double window_ = kMaxWindow;
     int retry_budget_ = kMaxRetryBudget;
     size_t consecutive_answer_count_ = 0;
+    size_t consecutive_throttled_count_ = 0;
     std::optional<Instant> throttled_since_;
     size_t permit_count_ = 0;
     std::deque<Promise<>> waiters_;

@@ -88,7 +88,8 @@ public:
 private:
     Task<Status> serve_request() {
         ++attempt_count;
-        co_await sleep_for(latency);
+        // Without jitter, clients fall into fixed phases, in which one takes each token as it appears.
+        co_await sleep_for(latency * (900 + runtime_.random.generate_below(201)) / 1000);
         const Instant now = runtime_.executor.get_time();
         token_count_ =
             std::min(token_count_ + allowed_rate * (now - std::exchange(refill_time_, now)) / 1s, 1 + allowed_rate / 4);
