@@ -1,5 +1,6 @@
 #include "bucket/access_monitor.h"
 
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
@@ -19,6 +20,7 @@ constexpr Duration kThrottledProbeTimeout = 20s;
 // Several attempts fit in kProbeTimeout, so a single slow or failed request is no failure.
 constexpr Duration kProbeRetryInterval = 400ms;
 constexpr size_t kProbePayloadSize = 16 * kKiB;  // Above a jumbo frame.
+constexpr uint64_t kChangesPerKeySuffix = 512;
 constexpr int kMinStreakFailureCount = 3;
 constexpr Duration kStreakLifetime = 3s;  // Above the longest delay of a Backoff.
 
@@ -177,22 +179,45 @@ Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
     if (!probe.is_failing) probe.next_attempt_time = tick_time_;
 }
 
-// The deleted key never exists, so that a tool that copies the bucket sees no listed object disappear.
+// The deleted key never exists, so that a tool that copies the bucket seldom sees a listed object disappear.
 Task<Status> AccessMonitor::send_probe(ObjectOperation operation, bool has_payload) {
     ObjectStore& store = runtime_.object_store;
+    if (operation == ObjectOperation::kPut || operation == ObjectOperation::kDelete) count_key_change();
     const std::string directory = get_probe(operation).denied_directory;
-    const std::string key = directory.empty() ? get_probe_key(array_id_, node_index_)
-                                              : fmt::format("{}probe-{:04x}", directory, node_index_);
+    const std::string prefix = directory.empty() ? get_probe_key(array_id_, node_index_)
+                                                 : fmt::format("{}probe-{:04x}", directory, node_index_);
+    const std::string key = prefix + key_suffix_;
     if (has_payload && directory.empty())
-        co_return co_await store.put_object(key + "-payload", Buffer::allocate_zeroed(kProbePayloadSize));
+        co_return co_await store.put_object(prefix + "-payload" + key_suffix_,
+                                            Buffer::allocate_zeroed(kProbePayloadSize));
     if (operation == ObjectOperation::kPut) {
         CO_RETURN_IF_ERROR(co_await store.put_object(key, {}));
         if (!directory.empty()) (co_await store.delete_object(key)).IgnoreError();
         co_return Status();
     }
-    if (operation == ObjectOperation::kDelete) co_return co_await store.delete_object(key + "-absent");
-    if (operation == ObjectOperation::kList) co_return (co_await store.list_objects(key, "")).status();
-    co_return (co_await store.get_object(key, std::nullopt)).status();
+    if (operation == ObjectOperation::kDelete) co_return co_await store.delete_object(prefix + "-absent" + key_suffix_);
+    if (operation == ObjectOperation::kGet) co_return (co_await store.get_object(key, std::nullopt)).status();
+    const Result<ObjectListing> listing = co_await store.list_objects(prefix, "");
+    if (listing.ok() && directory.empty()) delete_outdated_probes(*listing);
+    co_return listing.status();
+}
+
+// A versioned bucket can limit the versions of a key, and each PUT or DELETE adds one.
+void AccessMonitor::count_key_change() {
+    if (key_change_count_++ % kChangesPerKeySuffix == 0)
+        key_suffix_ = fmt::format("-{:x}", runtime_.executor.get_unix_time_ms());
+}
+
+// Those of earlier processes wait for this one's second suffix. The next listing repeats a failed deletion.
+void AccessMonitor::delete_outdated_probes(const ObjectListing& listing) {
+    if (key_change_count_ <= kChangesPerKeySuffix) return;
+    const std::string prefix = get_probe_key(array_id_, node_index_);
+    for (const FileEntry& object : listing.objects) {
+        absl::string_view suffix = absl::string_view(object.name).substr(prefix.size());
+        absl::ConsumePrefix(&suffix, "-payload");
+        const bool is_probe = suffix.empty() || suffix.find_last_not_of("0123456789abcdef") == 0;
+        if (is_probe && suffix != key_suffix_) std::ignore = runtime_.object_store.delete_object(object.name);
+    }
 }
 
 void AccessMonitor::record_start(ObjectOperation operation) {

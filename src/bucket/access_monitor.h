@@ -62,6 +62,8 @@ private:
     bool is_overdue(const Probe& probe) const;
     Task<> attempt_probe(ObjectOperation operation);
     Task<Status> send_probe(ObjectOperation operation, bool has_payload);
+    void count_key_change();
+    void delete_outdated_probes(const ObjectListing& listing);
     void record_start(ObjectOperation operation);
     void record_result(const RequestClass& request_class, const Status& status, Duration latency, bool is_small_upload);
     // Returns the error with which `operation` must fail at once, or OK.
@@ -73,6 +75,8 @@ private:
     const size_t node_index_;
     const Duration idle_probe_interval_;
     ArrayId array_id_ = 0;
+    std::string key_suffix_;
+    uint64_t key_change_count_ = 0;
     Duration tick_time_{};
     Duration last_probe_failure_time_ = Duration::min();
     std::optional<Duration> probe_success_time_;  // Of any operation.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/object_keys.h"
+
 namespace vdarray {
 namespace {
 
@@ -18,6 +20,13 @@ Result<BucketBeacon> decode_legacy_beacon(ByteSpan bytes) {
 }
 
 }  // namespace
+
+const uint64_t BucketBeacon::kWritesPerGeneration = 512;
+
+std::string get_beacon_generation_key(ArrayId array_id, ControllerIndex controller, uint64_t generation) {
+    const std::string key = get_beacon_key(array_id, controller);
+    return generation == 0 ? key : fmt::format("{}-{:016x}", key, generation);
+}
 
 Bytes encode_bucket_beacon(const BucketBeacon& beacon) {
     Bytes bytes(kBeaconMagic.begin(), kBeaconMagic.end());

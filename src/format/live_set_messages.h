@@ -60,8 +60,9 @@ struct ReadBucketBeacon {
 
     ArrayId array_id = 0;
     ControllerIndex controller = 0;
+    uint64_t generation = 0;  // Where the search for the newest beacon starts.
 
-    VDARRAY_TAGGED_FIELDS(array_id, controller)
+    VDARRAY_TAGGED_FIELDS(array_id, controller, generation)
 };
 
 // Log port, not answered. Follows a ReadBucketBeacon on the same connection.
@@ -80,8 +81,9 @@ struct SetExpectedBeacon {
     ArrayId array_id = 0;
     ControllerIndex controller = 0;
     uint64_t serial_number = 0;
+    uint64_t generation = 0;
 
-    VDARRAY_TAGGED_FIELDS(array_id, controller, serial_number)
+    VDARRAY_TAGGED_FIELDS(array_id, controller, serial_number, generation)
 };
 
 // Log port. Starts a verification, which replaces a running one. LocalDiskStatus::verification has its progress.

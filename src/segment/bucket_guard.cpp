@@ -6,6 +6,7 @@
 #include "common/mutation.h"
 #include "io/async.h"
 #include "io/throttling.h"
+#include "segment/beacon_keys.h"
 
 namespace vdarray {
 namespace {
@@ -15,7 +16,7 @@ constexpr Duration kStripCheckLifetime = 1s;
 constexpr Duration kMaxCheckDelay = 20ms;
 constexpr int kMaxCheckAttemptCount = 3;  // A failed check discards a whole upload.
 constexpr Duration kCheckRetryTimeout = 1s;
-constexpr Duration kThrottledCheckDelay = 25ms;
+constexpr Duration kFirstThrottledCheckDelay = 1ms;
 
 class GuardedObjectStore final : public ObjectStore {
 public:
@@ -96,11 +97,12 @@ private:
         const Clock& clock = requests_.get_executor();
         const Instant retry_deadline = clock.get_time() + kCheckRetryTimeout;
         Result<Buffer> beacon;
+        Duration delay = kFirstThrottledCheckDelay;
         for (int failure_count = 0; failure_count < kMaxCheckAttemptCount;) {
             beacon = co_await target_.get_object(check.key, std::nullopt);
             if (!absl::IsUnavailable(beacon.status()) || clock.get_time() >= retry_deadline) break;
             if (is_throttled(beacon.status())) {
-                co_await sleep_for(kThrottledCheckDelay);
+                co_await sleep_for(std::exchange(delay, 2 * delay));
             } else {
                 ++failure_count;
             }
@@ -135,10 +137,11 @@ void BucketGuard::set_expected_beacon(const SetExpectedBeacon& expected) {
     const uint64_t serial_number = expected.serial_number;
     if (std::exchange(expected_serial_numbers_[expected.controller], serial_number) == serial_number) return;
     if (!is_rule_enabled(Rule::kVerifyBucketBeforeChange) || !is_rule_enabled(Rule::kVerifyWithFreshBeacon)) return;
-    route_check_->set_check(
-        {get_beacon_key(expected.array_id, expected.controller), [serial_number](const Buffer& object) {
-             return decode_bucket_beacon(object).value_or(BucketBeacon()).serial_number >= serial_number;
-         }});
+    route_check_->set_check({get_beacon_generation_key(expected.array_id, expected.controller, expected.generation),
+                             [serial_number](const Buffer& object) {
+                                 return decode_bucket_beacon(object).value_or(BucketBeacon()).serial_number >=
+                                        serial_number;
+                             }});
 }
 
 void BucketGuard::set_identity(BucketIdentity identity) {
@@ -168,8 +171,7 @@ Status BucketGuard::check_access() const {
 }
 
 Task<Result<std::optional<BucketBeacon>>> read_bucket_beacon(Runtime runtime, ReadBucketBeacon request) {
-    const Result<Buffer> object =
-        co_await runtime.object_store.get_object(get_beacon_key(request.array_id, request.controller), std::nullopt);
+    const Result<Buffer> object = co_await read_beacon_object(runtime.object_store, request);
     if (absl::IsNotFound(object.status())) co_return std::optional<BucketBeacon>();
     CO_RETURN_IF_ERROR(object.status());
     const Result<BucketBeacon> beacon = decode_bucket_beacon(*object);

@@ -6,6 +6,7 @@
 #include "format/strip.h"
 #include "format/strip_messages.h"
 #include "io/retry.h"
+#include "segment/beacon_keys.h"
 
 namespace vdarray {
 namespace {
@@ -85,13 +86,15 @@ Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, Str
 Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Duration renewal_timeout) {
     struct Beacon {
         ObjectStore* object_store = nullptr;
-        std::string key;
+        ControllerIndex controller = 0;
         uint64_t serial_number = 0;
         int renewal_count = 0;
     };
     bool has_failed = false;
-    const auto read_beacon = [&](ObjectStore& object_store, const std::string& key) {
-        return retry_request(runtime.random, [&] { return object_store.get_object(key, std::nullopt); });
+    const auto read_beacon = [&](ObjectStore& object_store, ControllerIndex controller) {
+        return retry_request(runtime.random, [&object_store, array_id, controller] {
+            return read_beacon_object(object_store, {array_id, controller});
+        });
     };
     Duration upload_time{};  // The longest that a beacon has reported. Each renewal takes that much longer.
     const auto inspect_beacon = [&upload_time](const Result<Buffer>& object) {
@@ -103,10 +106,9 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
     bool is_denied = false;  // Credentials need to cover the array only in the bucket that has it.
     for (ObjectStore* object_store : get_object_stores(runtime)) {
         for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
-            const std::string key = get_beacon_key(array_id, controller);
-            const Result<Buffer> value = co_await read_beacon(*object_store, key);
+            const Result<Buffer> value = co_await read_beacon(*object_store, controller);
             if (value.ok()) {
-                beacons.push_back({object_store, key, inspect_beacon(value)});
+                beacons.push_back({object_store, controller, inspect_beacon(value)});
             } else if (!absl::IsNotFound(value.status())) {
                 (absl::IsPermissionDenied(value.status()) ? is_denied : has_failed) = true;
             }
@@ -120,7 +122,7 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
          ++poll_index) {
         co_await sleep_for(kBeaconPollInterval);
         for (Beacon& beacon : beacons) {
-            const Result<Buffer> value = co_await read_beacon(*beacon.object_store, beacon.key);
+            const Result<Buffer> value = co_await read_beacon(*beacon.object_store, beacon.controller);
             if (!value.ok() && !absl::IsNotFound(value.status())) co_return ArrayActivity::kUnknown;
             const uint64_t previous_serial_number = std::exchange(beacon.serial_number, inspect_beacon(value));
             if (beacon.serial_number > previous_serial_number) ++beacon.renewal_count;

@@ -67,3 +67,12 @@ def test_every_upload_has_a_valid_checksum(make_cluster):
     wait_until(lambda: cluster.get_status()["object_store"]["lag_seconds"] == 0, "the restore point is current")
     assert cluster.sum_metric("vdarray_object_store_put_bytes_total", DRIVES) > 0
     assert "requires a checksum" not in "".join(map(cluster.read_log, CONTROLLERS + DRIVES))
+
+
+def test_stand_in_limits_the_versions_of_a_key(cluster):
+    cluster.set_bucket_denials([{"effect": "limit_versions", "prefix": "other", "max_version_count": 1}])
+    url = "{endpoint}/{bucket}/other".format(**cluster.get_bucket_settings())
+    request = urllib.request.Request(url, b"data", method="PUT")
+    HTTP_OPENER.open(request, timeout=10).close()
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        HTTP_OPENER.open(request, timeout=10)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
+#include "segment/beacon_keys.h"
 
 namespace vdarray {
 namespace {
@@ -29,6 +30,7 @@ BucketVerifier::BucketVerifier(const Runtime& runtime, const Config& config, Con
       fork_detector_(fork_detector),
       catalog_updates_(runtime.executor),
       confirmations_(runtime.executor),
+      cleanups_(runtime.executor),
       tasks_(runtime.executor) {
     tasks_.spawn(run_rounds());
 }
@@ -42,6 +44,11 @@ BucketVerifier::Connections BucketVerifier::get_connections() const {
         connections[drive] = drive_group.get_connection_number(slot);
     }
     return connections;
+}
+
+// All nodes of a survey start at the same generation, so they find the same beacon if they reach the same bucket.
+ReadBucketBeacon BucketVerifier::make_read_request(ArrayId array_id) const {
+    return {array_id, index_, written_beacon_.value_or(BucketBeacon()).get_generation()};
 }
 
 Task<> BucketVerifier::run_rounds() {
@@ -76,7 +83,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     // Otherwise a controller that cannot read its beacon would keep its peer from deleting.
     if (runtime_.executor.get_time() >= foreign_beacon_expiry_time_) drives_.set_fork_detected(false);
     co_await update_known_locations(array_id);
-    const Survey survey = co_await take_survey({array_id, index_});
+    const Survey survey = co_await take_survey(make_read_request(array_id));
     if (!survey.has_quorum) co_return false;
     const bool is_current = survey.array_view && survey.array_view == written_beacon_;
     if (survey.array_view.value_or(BucketBeacon()).serial_number < announced_serial_number_)
@@ -102,6 +109,13 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     if (is_verified && guard_.get_identity() == BucketIdentity::kMismatched)
         co_await sleep_for(2 * heartbeat_interval_);
     if (is_verified) guard_.set_verdict(true);
+    if (is_verified && written_beacon_->get_generation() != cleaned_generation_ && cleanups_.get_task_count() == 0) {
+        cleanups_.spawn(
+            forward_result(delete_outdated_beacons(runtime_.object_store, array_id, index_, *written_beacon_),
+                           [this, generation = written_beacon_->get_generation()](const Status& status) {
+                               if (status.ok()) cleaned_generation_ = generation;
+                           }));
+    }
     co_await write_next_beacon(array_id, survey.array_view);
     co_return is_verified&& are_drives_verified;
 }
@@ -246,7 +260,7 @@ Task<> BucketVerifier::update_known_locations(ArrayId array_id) {
 
 // The beacon can have followed a changed route, so no node may expect it before the drives have read it.
 Task<> BucketVerifier::confirm_beacon(ArrayId array_id) {
-    const Survey survey = co_await take_survey({array_id, index_});
+    const Survey survey = co_await take_survey(make_read_request(array_id));
     if (!survey.has_quorum) co_return;
     if (survey.array_view == written_beacon_) announce_beacon(array_id, *written_beacon_);
     if (survey.own_reply && survey.own_reply->beacon != survey.array_view) reject_own_view(survey);
@@ -259,7 +273,7 @@ void BucketVerifier::reject_own_view(const Survey& survey) {
 }
 
 void BucketVerifier::announce_beacon(ArrayId array_id, const BucketBeacon& beacon) {
-    const SetExpectedBeacon message{array_id, index_, beacon.serial_number};
+    const SetExpectedBeacon message{array_id, index_, beacon.serial_number, beacon.get_generation()};
     announced_serial_number_ = beacon.serial_number;
     guard_.set_expected_beacon(message);
     for (const auto& [drive, connection] : get_connections()) {
@@ -321,13 +335,14 @@ Task<> BucketVerifier::write_next_beacon(ArrayId array_id, View previous) {
     }
     // The time keeps it above that of any earlier copy, also after the bucket has lost its beacons.
     beacon.serial_number = std::max(beacon.serial_number + 1, runtime_.executor.get_unix_time_ms());
+    if (previous) ++beacon.write_index;
     beacon.nonce = static_cast<uint32_t>(runtime_.random.generate_id());
     beacon.is_recorded = co_await fork_detector_.record_beacon(array_id, index_, beacon.serial_number);
     beacon.upload_duration_ms = std::min<uint64_t>(upload_time_ / 1ms, BucketBeacon::kMaxUploadDurationMs);
     attempted_beacon_ = beacon;
     highest_serial_number_ = std::max(highest_serial_number_, beacon.serial_number);
     Connections connections = get_connections();
-    const std::string key = get_beacon_key(array_id, index_);
+    const std::string key = get_beacon_generation_key(array_id, index_, beacon.get_generation());
     bool is_written = false;
     const Instant start_time = runtime_.executor.get_time();
     // A late original looks like a rollback, but no upload counts while the beacon is absent.
@@ -352,7 +367,7 @@ Task<> BucketVerifier::write_next_beacon(ArrayId array_id, View previous) {
 Task<> BucketVerifier::wait_for_beacon_loss(ArrayId array_id) {
     while (true) {
         co_await sleep_for(kRoundInterval);
-        const Result<View> view = co_await read_bucket_beacon(runtime_, {array_id, index_});
+        const Result<View> view = co_await read_bucket_beacon(runtime_, make_read_request(array_id));
         if (view.ok() && (!*view || (*view)->serial_number < announced_serial_number_)) co_return;
     }
 }

@@ -21,6 +21,7 @@ public:
     void stop_rounds() {
         tasks_.cancel_all();
         confirmations_.cancel_all();
+        cleanups_.cancel_all();
     }
 
 private:
@@ -36,6 +37,7 @@ private:
         View array_view;
     };
 
+    ReadBucketBeacon make_read_request(ArrayId array_id) const;
     Task<> run_rounds();
     // Returns true if every connected node is verified.
     Task<bool> run_round(ArrayId array_id);
@@ -75,8 +77,10 @@ private:
     bool has_detected_fork_ = false;
     Connections connections_before_write_;
     bool needs_new_history_ = false;
+    uint64_t cleaned_generation_ = 0;
     TaskScope catalog_updates_;
     TaskScope confirmations_;
+    TaskScope cleanups_;
     TaskScope tasks_;
 };
 

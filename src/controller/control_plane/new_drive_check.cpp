@@ -2,6 +2,7 @@
 
 #include "format/live_set_messages.h"
 #include "io/async.h"
+#include "segment/beacon_keys.h"
 #include "segment/bucket_guard.h"
 
 namespace vdarray {
@@ -25,7 +26,7 @@ Task<Status> retry_until_deadline(Instant deadline, Duration interval, std::func
 Task<Status> read_expected_beacon(Runtime runtime, ReadBucketBeacon request, BucketBeacon& beacon) {
     const std::string key = get_beacon_key(request.array_id, request.controller);
     CO_RETURN_IF_ERROR((co_await runtime.object_store.list_objects(key, "")).status());
-    const Result<Buffer> object = co_await runtime.object_store.get_object(key, std::nullopt);
+    const Result<Buffer> object = co_await read_beacon_object(runtime.object_store, request);
     CO_RETURN_IF_ERROR(object.status());
     const Result<BucketBeacon> decoded = decode_bucket_beacon(*object);
     if (decoded.ok()) beacon = *decoded;
