@@ -50,6 +50,19 @@ groups:
           and on (job, instance) vdarray_array_serving == 1)
         labels: {severity: page}
         annotations: {summary: "A restore would lack the last {{ $value | humanizeDuration }}. Run `vdarray status`."}
+      - alert: VdarrayReplicaLagging
+        expr: >-
+          max by (job) (vdarray_array_replica_lag_seconds
+          and on (job, instance) vdarray_array_replica_stale == 1
+          and on (job, instance) vdarray_array_serving == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The replica lacks the last {{ $value | humanizeDuration }}. Run `vdarray status`."}
+      - alert: VdarrayReplicaFailing
+        expr: max by (job) (vdarray_array_replica_failing and on (job, instance) vdarray_array_serving == 1) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Requests to the replica keep failing. Run `vdarray status`."}
       - alert: VdarrayNodeObjectStoreFailing
         expr: >-
           max by (job, node) (vdarray_array_node_object_store_failing

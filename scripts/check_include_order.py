@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 LAYERS = """common io format rpc tls encryption s3 bucket segment drive log store catalog controller
-    controller/data_path controller/control_plane restore export frontend admin local bench cli""".split()
+    controller/data_path replica controller/control_plane restore export frontend admin local bench cli""".split()
 # These layers may be included only by the layers that assemble a process.
 RESTRICTED_LAYERS = {"drive", "s3"}
 ASSEMBLING_LAYERS = {"local", "cli"}

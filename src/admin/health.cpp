@@ -32,6 +32,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_local_disks(assessment);
     check_spares(assessment);
     check_restore(assessment);
+    check_replica(assessment);
     check_encryption(assessment);
     check_upgrade(assessment);
     check_capacity(assessment);

@@ -28,6 +28,8 @@ struct HealthReport {
     bool is_restore_point_known = false;  // If false, `restore_point_age` covers only some shards.
     bool is_restore_point_stale = false;
     bool is_object_store_unavailable = false;  // For every controller that serves.
+    Duration replica_lag{};                    // Like `restore_point_age`, for the second bucket. An upper bound.
+    bool is_replica_stale = false;
     // Names, or the quoted NQNs of unregistered hosts. The first is by the controller that the path leads to, and is
     // empty unless the other controller serves.
     std::array<std::vector<std::string>, kControllerCount> single_path_hosts;

@@ -34,6 +34,13 @@ constexpr StatusGauge kArrayGauges[] = {
     {"object_store_unavailable", "/object_store/is_unavailable", "1 if no serving controller can use the bucket."},
     {"seconds_until_stall", "/object_store/seconds_until_stall", "How long writes could continue without flush."},
 };
+constexpr StatusGauge kReplicaGauges[] = {
+    {"replica_lag_seconds", "/lag_seconds", "Age of the oldest change that a restore from the replica would lack."},
+    {"replica_stale", "/is_stale", "1 if that lag is well above store.flush_age plus replica.interval."},
+    {"replica_failing", "/is_failing", "1 while copies to the replica, or deletions from it, fail."},
+    {"replica_remaining_bytes", "/remaining_bytes", "Strips that the replica needs for its next restore point."},
+    {"replica_pinned_bytes", "/pinned_bytes", "Garbage that the first bucket keeps for that restore point."},
+};
 constexpr StatusGauge kNodeGauges[] = {
     {"node_object_store_failing", "/object_store/is_failing", "1 while the node's object store requests keep failing."},
 };
@@ -89,6 +96,8 @@ void export_status_metrics(const Json& status, Metrics& metrics) {
     }
     export_gauges(kArrayGauges, status, {}, metrics);
     metrics.get_gauge("array_spares", "Drive nodes without a slot, in any state.").Set(status.at("spares").size());
+    if (const Json& replica = status.at("replica"); !replica.is_null())
+        export_gauges(kReplicaGauges, replica, {}, metrics);
     export_redundancy(status.at("redundancy"), metrics);
     if (const Json& encryption = status.at("encryption"); !encryption.is_null()) {
         metrics

@@ -7,6 +7,7 @@
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/redundancy.h"
+#include "admin/replica_report.h"
 #include "admin/stall_estimate.h"
 #include "admin/traffic_report.h"
 #include "admin/upgrade.h"
@@ -225,6 +226,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
          {{"controllers", report.tolerable_controller_failures}, {"drives", report.tolerable_drive_failures}}},
         {"capacity", describe_capacity(config, status, catalog)},
         {"object_store", describe_object_store(config, status, report)},
+        {"replica", describe_replica(config, status, report)},
         {"redundancy", describe_redundancy(config, status)},
         {"traffic", describe_array_traffic(status, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},

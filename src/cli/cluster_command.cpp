@@ -56,6 +56,9 @@ void add_up_command(CLI::App& parent) {
             "--base-port", options->base_port,
             "First of 100 consecutive ports; 200 from 15 drives and spares, 300 from 48. By default, a free range")
         ->check(CLI::Range(1, UINT16_MAX));
+    command.add_flag(
+        "--replica", options->adds_replica,
+        "Add the stand-in replica-store, and set [replica] to it. A running node uses it when it restarts");
     command.add_flag("--https", options->is_https,
                      "Put the object store stand-in behind TLS from now on, with a generated certificate");
     command

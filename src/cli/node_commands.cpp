@@ -182,6 +182,7 @@ void add_object_store_command(CLI::App& app) {
     struct Options {
         std::string config_path;
         std::string cpu_list;
+        bool skips_preallocation = false;
         ObjectServerOptions server{.address = {kLoopbackHost}};
     };
     const auto options = std::make_shared<Options>();
@@ -193,6 +194,7 @@ void add_object_store_command(CLI::App& app) {
     command.add_option("--key-file", options->server.key_file, "PEM private key of that certificate")
         ->needs("--certificate-file");
     command.add_option("--threads", options->server.thread_count, "Number of threads")->check(CLI::Range(1, 64));
+    command.add_flag("--no-preallocation", options->skips_preallocation, "Ignore preallocation.bucket");
     command.add_option("--cpus", options->cpu_list, "CPUs for the threads, one each in rotation, such as 0-3");
     set_action(command, [options] {
         const Result<Config> config = load_config_file(options->config_path);
@@ -202,7 +204,7 @@ void add_object_store_command(CLI::App& app) {
         options->server.cpus = *cpus;
         options->server.bucket = config->object_store.bucket;
         options->server.injection = config->injection;
-        options->server.preallocated_size = config->preallocation.bucket;
+        options->server.preallocated_size = options->skips_preallocation ? 0 : config->preallocation.bucket;
         start_node_log("object-store");
         return run_object_store(options->server);
     });

@@ -8,6 +8,7 @@
 #include "io/heap.h"
 #include "io/object_store_pool.h"
 #include "io/object_store_proxy.h"
+#include "replica/deferred_object_store.h"
 #include "s3/s3_client.h"
 
 namespace vdarray {
@@ -70,8 +71,18 @@ const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const No
                      : make_object_store_proxy(reactor, object_store_thread->runtime.executor,
                                                *object_store_thread->source_object_store);
     }
-    const Runtime runtime{reactor, thread->get_network(), *object_store, thread->get_random(), metrics_, source.get()};
-    return threads_.emplace_back(std::move(thread), std::move(object_store), std::move(source), runtime);
+    std::unique_ptr<ObjectStore> replica;
+    if (config_.replica.is_enabled()) {
+        const auto make_client = [this, &reactor] { return make_s3_client(reactor, config_.replica, source_metrics_); };
+        replica = object_store_thread == nullptr
+                      ? make_deferred_object_store(make_client)
+                      : make_object_store_proxy(reactor, object_store_thread->runtime.executor,
+                                                *object_store_thread->replica_object_store);
+    }
+    Runtime runtime{reactor, thread->get_network(), *object_store, thread->get_random(), metrics_, source.get()};
+    runtime.replica_object_store = replica.get();
+    return threads_.emplace_back(std::move(thread), std::move(object_store), std::move(source), std::move(replica),
+                                 runtime);
 }
 
 Runtime NodeProcess::add_tls_threads(const NodeThread& thread) {
@@ -79,8 +90,9 @@ Runtime NodeProcess::add_tls_threads(const NodeThread& thread) {
     constexpr uint64_t kLocalTransferBytes = 24 * kMiB;
     const size_t cpu_count =
         node_.background_cpus.empty() ? get_allowed_cpus().size() - 1 : node_.background_cpus.size();
-    const size_t thread_count =
-        config_.object_store.endpoint.starts_with("https://") ? std::min(cpu_count, kMaxThreadCount) : 1;
+    const bool uses_tls =
+        config_.object_store.endpoint.starts_with("https://") || config_.replica.endpoint.starts_with("https://");
+    const size_t thread_count = uses_tls ? std::min(cpu_count, kMaxThreadCount) : 1;
     Runtime runtime = thread.runtime;
     if (thread_count <= 1) return runtime;
     std::vector<const NodeThread*> helpers;
@@ -98,6 +110,7 @@ Runtime NodeProcess::add_tls_threads(const NodeThread& thread) {
             .get();
     };
     if (thread.source_object_store) runtime.source_object_store = add_pool(&NodeThread::source_object_store);
+    if (thread.replica_object_store) runtime.replica_object_store = add_pool(&NodeThread::replica_object_store);
     return runtime.replace_object_store(*add_pool(&NodeThread::object_store));
 }
 

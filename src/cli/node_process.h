@@ -22,6 +22,7 @@ struct NodeThread {
     std::unique_ptr<ReactorThread> thread;
     std::unique_ptr<ObjectStore> object_store;
     std::unique_ptr<ObjectStore> source_object_store;
+    std::unique_ptr<ObjectStore> replica_object_store;
     Runtime runtime;
 };
 

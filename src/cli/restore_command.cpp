@@ -1,6 +1,7 @@
 #include "cli/restore_command.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include "cli/output.h"
@@ -83,12 +84,13 @@ Json describe_restored_array(const RestoredArray& array) {
             {"shards", shards}};
 }
 
-void print_restored_array(const RestoredArray& array) {
+void print_restored_array(const RestoredArray& array, const ArraySelection& selection) {
     const RestoreRecord& restore = array.catalog.restore;
     print_volumes(array.source);
     fmt::print("\nRestored array {:016x} as the new array {:016x}. Start the controllers.\n", restore.source_id,
                array.catalog.array_id);
-    const std::string newest_state = array.source.instant_ms ? "the newest restore point" : "each shard's newest root";
+    std::string newest_state = array.source.instant_ms ? "the newest restore point" : "each shard's newest root";
+    if (selection.max_time_ms) newest_state += " up to " + format_unix_time(*selection.max_time_ms);
     fmt::print("The data is that of {} in the bucket of [{}].\n",
                array.source.hold ? "hold " + array.source.hold->get_qualified_name() : newest_state,
                array.source.bucket);
@@ -138,7 +140,8 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
                    "restore point or hold, as of {}\n",
                    shard.root.shard, format_unix_time(shard.root.checkpoint.restore_point_ms));
     }
-    is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array))) : print_restored_array(*array);
+    is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array)))
+            : print_restored_array(*array, options.source);
     return {};
 }
 
@@ -217,7 +220,7 @@ std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
         ->check(make_non_empty_check());
     command.add_option("--bucket", selection->bucket, "Search only the bucket of this table of the configuration file")
         ->type_name("TABLE")
-        ->check(CLI::IsMember({"object_store", "restore_source"}));
+        ->check(CLI::IsMember({"object_store", "restore_source", "replica"}));
     const auto parse_timeline_id = [selection](const std::string& text) {
         if (absl::SimpleHexAtoi(text, &selection->timeline_id.emplace())) return;
         throw CLI::ValidationError(fmt::format(
@@ -236,6 +239,16 @@ std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
         .add_flag("--newest-complete", selection->skips_incomplete_points,
                   "Use the newest restore point that lacks no data, however old")
         ->excludes("--hold", "--newest-shards");
+    const auto parse_time = [selection](const std::string& text) {
+        absl::Time time;
+        if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) || time < absl::UnixEpoch())
+            throw CLI::ValidationError(
+                fmt::format("time {:?} is not valid; write it as in 2027-01-08T06:31:00Z", text));
+        selection->max_time_ms = absl::ToUnixMillis(time);
+    };
+    command.add_option_function<std::string>("--before", parse_time, "Use the newest restore point that is not later")
+        ->type_name("TIME")
+        ->excludes("--hold", "--newest-shards", "--newest-complete");
     return selection;
 }
 

@@ -41,6 +41,20 @@ std::string format_lag(const Json& object_store) {
     return lag;
 }
 
+std::string format_replica(const Json& replica) {
+    if (replica.is_null()) return "none";
+    std::string text = "no known restore point";
+    if (!replica.at("restore_point").is_null()) {
+        text = fmt::format("{:.1f} s behind, at {}", replica.at("lag_seconds").get<double>(),
+                           format_cell(replica.at("restore_point")));
+    }
+    if (!replica.at("oldest_restore_point").is_null())
+        text += "; restorable back to " + format_cell(replica.at("oldest_restore_point"));
+    if (replica.at("remaining_bytes") != 0)
+        text += fmt::format("; {} to copy", format_size_cell(replica.at("remaining_bytes")));
+    return text;
+}
+
 std::string format_encryption(const Json& encryption) {
     if (encryption.is_null()) return "-";
     const Json& state = encryption.at("state");
@@ -81,6 +95,7 @@ Table make_catalog_rows(const Json& status) {
                      format_size_cell(capacity.at("deleted_volume_bytes")),
                      format_cell(capacity.at("deleted_volume_count")))},
         {"Restore point", format_lag(status.at("object_store"))},
+        {"Replica", format_replica(status.value("replica", Json()))},
         {"Encryption", format_encryption(status.at("encryption"))},
         {"Feature version", format_cell(upgrade.at("feature_version")) +
                                 (upgrade.at("is_in_progress") ? "; an upgrade is in progress" : "")},

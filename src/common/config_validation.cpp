@@ -102,6 +102,15 @@ Status validate_nodes(const Config& config) {
     return status;
 }
 
+Status validate_replica(const Config& config) {
+    const Config::Replica& replica = config.replica;
+    if (!replica.is_enabled() && replica.bucket.empty()) return {};
+    RETURN_IF_ERROR(validate_object_store(replica, "replica"));
+    return require(replica.endpoint != config.object_store.endpoint || replica.bucket != config.object_store.bucket,
+                   "[replica] and [object_store] both name bucket {:?} at {}; give the replica another bucket",
+                   replica.bucket, replica.endpoint);
+}
+
 }  // namespace
 
 std::vector<NodePort> list_ports(const Config& config, const ControllerNodeConfig& node) {
@@ -126,6 +135,7 @@ Status validate_config(const Config& config) {
     RETURN_IF_ERROR(require_value(config.array.secret_file, "array.secret_file"));
     RETURN_IF_ERROR(require_value(config.admin.token_file, "admin.token_file"));
     RETURN_IF_ERROR(validate_object_store(config.object_store));
+    RETURN_IF_ERROR(validate_replica(config));
     if (const auto source = config.get_source_object_store()) {
         RETURN_IF_ERROR(validate_object_store(*source, "restore_source"));
     }

@@ -6,6 +6,7 @@
 
 #include "catalog/catalog.h"
 #include "controller/host_path.h"
+#include "controller/replica_status.h"
 #include "controller/traffic.h"
 #include "format/log_messages.h"
 #include "log/shard_outage.h"
@@ -75,6 +76,7 @@ struct ShardStatus {
     ShardWait wait;
     ArrayId origin_id = 0;                                // See Lineage. Only the catalog shard reports it.
     std::vector<RestorePointKey> foreign_restore_points;  // Likewise. A fork of the array has uploaded them.
+    std::optional<ReplicaStatus> replica;                 // Likewise. Absent without [replica].
     uint64_t snapshot_bytes = 0;                          // See StoreStatus.
     std::vector<VolumeDataset> damaged_snapshots;         // See ShardDatasets. Up to kMaxReportedSnapshotCount.
 
@@ -90,7 +92,8 @@ struct ShardStatus {
                           replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
                           holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
-                          snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots, vacated_slot_mask)
+                          snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots, vacated_slot_mask,
+                          replica)
 };
 
 struct ControllerStatus {

@@ -1,6 +1,7 @@
 // What the leader asks of the shards' owners to make a restore point. See docs/restore-points.md.
 #pragma once
 
+#include "controller/replica_status.h"
 #include "format/message_type.h"
 #include "format/restore_point_manifest.h"
 
@@ -53,8 +54,10 @@ struct MarkerRequest {
     RestorePointId published_id;  // The last restore point of this view whose manifest is in the bucket.
     uint64_t audit_number = 0;    // A new value starts a new listing.
     Duration gate_timeout{};      // For MarkerStep::kOrder. See MarkerGate.
+    RestorePointId pinned_id;     // A published restore point that is being copied to the replica.
+    ReplicaProgress replica_progress;
 
-    VDARRAY_TAGGED_FIELDS(step, id, hold_id, published_id, audit_number, gate_timeout)
+    VDARRAY_TAGGED_FIELDS(step, id, hold_id, published_id, audit_number, gate_timeout, pinned_id, replica_progress)
 };
 
 }  // namespace vdarray

@@ -21,14 +21,15 @@ public:
 
     // The caller holds the strip's lock, and retries after an error. A live strip without any source becomes lost.
     Task<Status> repair_strip(StripKey key, StripIndex::Verification verification);
+    // These two change nothing, and accept the strips of any drive. The second reads every source but the object.
+    Task<Result<Buffer>> download_verified_strip(StripKey key);
+    Task<Result<Buffer>> recover_strip(StripKey key);
 
 private:
     // Counts a failed download. Returns true if `key` keeps failing while the bucket answers a listing.
     Task<bool> confirm_object_failure(StripKey key);
-    Task<Result<Buffer>> download_verified_strip(StripKey key);
     Task<Result<Buffer>> download_sibling(StripKey key);
     Task<Result<Buffer>> rebuild_from_siblings(StripKey key);
-    Task<Result<Buffer>> recover_strip(StripKey key);
     Task<Status> restore_object(StripKey key, Result<Buffer> local_copy, Status object_error);
     Task<Status> restore_local_copy(StripKey key, Buffer strip, Status local_error);
     void record_loss(const StripKey& key, bool has_local_copy, const Status& error);

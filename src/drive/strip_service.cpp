@@ -6,6 +6,7 @@
 #include "drive/repair_scheduler.h"
 #include "drive/strip_read_server.h"
 #include "drive/strip_reconciler.h"
+#include "drive/strip_replicator.h"
 #include "drive/strip_scrub.h"
 #include "drive/strip_verifier.h"
 #include "drive/strip_write_server.h"
@@ -49,6 +50,7 @@ public:
           verifier_(runtime_.executor, index_, reconciler_, auditor_, metrics_),
           repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
           scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
+          replicator_(runtime_, index_, local_strips_, repair_, pacer_),
           object_verifier_(runtime_, index_, reconciler_, pacer_),
           write_server_(runtime_, index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_reader, local_strips_.get_overflow(),
@@ -125,6 +127,8 @@ private:
                 return start_request<DeleteStrips>(channel, message);
             case MessageType::kVerifyObject:
                 return start_request<VerifyObject>(channel, message);
+            case MessageType::kReplicateStrip:
+                return start_request<ReplicateStrip>(channel, message);
             case MessageType::kUpdateLiveSet:
                 return update_live_set(channel, message);
             default:
@@ -165,6 +169,11 @@ private:
     Task<Status> execute_request(VerifyObject request, Buffer /*attachment*/) {
         CO_RETURN_IF_ERROR(check_key(request.key));
         co_return co_await object_verifier_.verify_object(request);
+    }
+
+    Task<Status> execute_request(ReplicateStrip request, Buffer /*attachment*/) {
+        CO_RETURN_IF_ERROR(check_array_id(request.key.array_id));
+        co_return co_await replicator_.replicate_strip(request.key);
     }
 
     Status check_array_id(ArrayId array_id) const {
@@ -276,6 +285,7 @@ private:
     StripVerifier verifier_;
     StripRepair repair_;
     RepairScheduler scheduler_;
+    StripReplicator replicator_;
     ObjectVerifier object_verifier_;
     StripWriteServer write_server_;
     StripReadServer foreground_reads_;

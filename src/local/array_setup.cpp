@@ -9,6 +9,7 @@
 #include "encryption/key_file.h"
 #include "io/reactor.h"
 #include "io/system_random.h"
+#include "replica/deferred_object_store.h"
 #include "rpc/node_directory.h"
 #include "s3/s3_client.h"
 
@@ -34,6 +35,10 @@ Result<T> run_with_runtime(const Config& config, absl::FunctionRef<Task<Result<T
     if (*source)
         runtime.source_object_store =
             &source_policy.emplace(runtime.replace_object_store(**source), get_command_request_options());
+    const std::unique_ptr<ObjectStore> replica =
+        make_deferred_object_store([&] { return make_s3_client(reactor, config.replica, metrics); });
+    RequestPolicy replica_policy(runtime.replace_object_store(*replica), get_command_request_options());
+    if (config.replica.is_enabled()) runtime.replica_object_store = &replica_policy;
     return reactor.run_until_complete(start_operation(runtime.replace_object_store(policy)));
 }
 

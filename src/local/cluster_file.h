@@ -36,8 +36,11 @@ struct ClusterFile {
     bool has_fixed_ports = false;    // --base-port was given, so the array never moves to other ports by itself.
     std::vector<int> cpus;           // The affinity mask for which the nodes' CPUs were chosen.
     std::vector<int> client_cpus;    // Left free for a load generator. Empty if nodes are not pinned.
-    std::vector<ClusterNode> nodes;  // The controllers, the drives, the spares, then the object store.
+    std::vector<ClusterNode> nodes;  // The controllers, the drives, the spares, then the stand-ins.
 };
+
+constexpr const char* kObjectStoreName = "object-store";
+constexpr const char* kReplicaStoreName = "replica-store";
 
 // The other files of a local array.
 constexpr std::string_view kClusterFileName = "cluster.json";

@@ -13,10 +13,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kObjectStoreName = "object-store";
-
 std::string get_stand_in_url(uint16_t port, bool is_https) {
     return fmt::format("{}://{}:{}", is_https ? "https" : "http", kLoopbackHost, port);
+}
+
+// Returns 0 if the array has no such stand-in.
+uint16_t get_s3_port(const ClusterPlan& plan, std::string_view name = kObjectStoreName) {
+    const auto node = std::ranges::find_if(plan.cluster.nodes, [&](const ClusterNode& candidate) {
+        return candidate.role == NodeRole::kObjectStore && candidate.name == name;
+    });
+    return node == plan.cluster.nodes.end() ? 0 : node->s3_port;
+}
+
+ClusterNode make_stand_in(const ClusterPlan& plan, const char* name, uint16_t s3_port) {
+    return {.name = name, .role = NodeRole::kObjectStore, .s3_port = s3_port, .data_directory = plan.directory / name};
 }
 
 // Derives cluster.nodes from the configuration, and keeps the processes.
@@ -40,10 +50,9 @@ void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
              .log_path = plan.directory / node.log_path,
              .data_directory = plan.directory / node.data_directory});
     }
-    nodes.push_back({.name = kObjectStoreName,
-                     .role = NodeRole::kObjectStore,
-                     .s3_port = s3_port,
-                     .data_directory = plan.directory / kObjectStoreName});
+    nodes.push_back(make_stand_in(plan, kObjectStoreName, s3_port));
+    if (const uint16_t port = get_s3_port(plan, kReplicaStoreName); port != 0)
+        nodes.push_back(make_stand_in(plan, kReplicaStoreName, port));
     // Nodes can have been renamed, and drives and spares appended to their lists.
     const auto get_list_key = [](const ClusterNode& node) { return std::pair(node.role, node.drive_group < 0); };
     std::multimap<std::pair<NodeRole, bool>, ProcessId> processes;
@@ -55,8 +64,20 @@ void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
     plan.cluster.nodes = std::move(nodes);
 }
 
-uint16_t get_s3_port(const ClusterPlan& plan) {
-    return plan.cluster.nodes.empty() ? 0 : plan.cluster.nodes.back().s3_port;
+// Adds the second stand-in, or makes it follow the ports and the scheme of the first.
+void update_replica_store(ClusterPlan& plan, bool adds_replica, bool is_running) {
+    const uint16_t old_port = get_s3_port(plan, kReplicaStoreName);
+    if (old_port == 0 && !adds_replica) return;
+    const uint16_t port = get_replica_store_port(plan.config.controllers.front().nbd_port);
+    if (old_port == 0) plan.cluster.nodes.push_back(make_stand_in(plan, kReplicaStoreName, port));
+    if (!is_running) plan.cluster.nodes.back().s3_port = port;
+    Config::Replica& replica = plan.config.replica;
+    if (!adds_replica && replica.endpoint != get_stand_in_url(old_port, true) &&
+        replica.endpoint != get_stand_in_url(old_port, false))
+        return;
+    replica.endpoint = get_stand_in_url(plan.cluster.nodes.back().s3_port, plan.is_stand_in_https());
+    if (plan.is_stand_in_https()) replica.ca_file = kStandInCertificateName;
+    if (adds_replica) replica.bucket = plan.config.object_store.bucket;
 }
 
 void move_ports(ClusterPlan& plan, uint16_t base_port) {
@@ -278,6 +299,7 @@ Result<ClusterPlan> make_cluster_plan(const ClusterOptions& options) {
         RETURN_IF_ERROR(add_drives(*plan, options.drive_count.value_or(0), options.spare_count.value_or(0)));
     RETURN_IF_ERROR(choose_ports(*plan, options.base_port, is_running));
     if (options.is_https) RETURN_IF_ERROR(enable_https(*plan, is_running));
+    update_replica_store(*plan, options.adds_replica, is_running);
     RETURN_IF_ERROR(configure_nodes(*plan, options.settings, is_running));
     RETURN_IF_ERROR(check_ports_are_free(list_stopped_node_ports(*plan)));
     return plan;

@@ -16,6 +16,7 @@ struct ClusterOptions {
     std::vector<std::string> settings;  // For apply_setting.
     bool is_https = false;
     std::optional<size_t> spare_count;
+    bool adds_replica = false;
 };
 
 struct ClusterPlan {

@@ -81,6 +81,7 @@ std::vector<std::string> make_arguments(const ClusterPlan& plan, const ClusterNo
         "object-store", "--config=" + plan.get_config_path().string(), "--data-directory=" + node.data_directory,
         fmt::format("--port={}", node.s3_port),
         fmt::format("--threads={}", std::clamp(cpus.size(), kMinObjectStoreThreadCount, kMaxObjectStoreThreadCount))};
+    if (node.name == kReplicaStoreName) arguments.emplace_back("--no-preallocation");
     if (!cpus.empty()) arguments.push_back("--cpus=" + format_cpu_list(cpus));
     if (plan.is_stand_in_https()) {
         arguments.insert(arguments.end(), {"--certificate-file", plan.directory / kStandInCertificateName, "--key-file",
@@ -216,8 +217,8 @@ void remove_strip_files(const fs::path& directory) {
 
 Status wipe_node(const ClusterNode& node) {
     if (node.role == NodeRole::kObjectStore) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "{} holds the only copy of flushed data; start it without --wipe", node.name);
+        return make_error(StatusCode::kInvalidArgument, "{} {} the only copy of flushed data; start it without --wipe",
+                          node.name, node.name == kReplicaStoreName ? "can hold" : "holds");
     }
     if (node.role == NodeRole::kController) return {};
     if (fs::is_block_file(node.log_path)) {

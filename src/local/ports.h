@@ -14,6 +14,9 @@ uint16_t count_ports(const Config& config);
 // Sets every node's ports. Returns the port of the object store stand-in.
 uint16_t assign_ports(Config& config, uint16_t base_port);
 
+// The one port of the first block that assign_ports leaves unused.
+constexpr uint16_t get_replica_store_port(uint16_t base_port) { return base_port + kPortBlockSize - 1; }
+
 struct PortRange {
     uint16_t base_port = 0;
     // One per block. They keep concurrent launchers from choosing it before its nodes listen.

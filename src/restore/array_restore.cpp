@@ -93,7 +93,7 @@ Status check_running_source(const ArraySummary& source, const RestoreOptions& op
                           "volumes.\nStop its controllers, or use --drill in place of --replace-source.",
                           source.array_id);
     }
-    if (!options.source.hold_name.empty() || options.accepts_data_loss) return {};
+    if (!options.source.hold_name.empty() || source.is_replica() || options.accepts_data_loss) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "array {:016x} is running, and can delete objects before the new array has copied them.\n"
                       "Run `vdarray array hold NAME` on it, and repeat this command with --hold NAME.\n"
@@ -218,7 +218,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     options.source.array_id = source.array_id;
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
-    const bool may_source_run = options.is_drill && !options.source.hold_name.empty();
+    const bool may_source_run = options.is_drill && (!options.source.hold_name.empty() || source.is_replica());
     const bool waits_for_stop = !may_source_run && !(options.is_drill && options.accepts_data_loss);
     const ArrayActivity activity = co_await probe_source(runtime, source, waits_for_stop);
     if (activity == ArrayActivity::kUnknown && !may_source_run) {

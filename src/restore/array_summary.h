@@ -10,10 +10,11 @@ namespace vdarray {
 struct ArraySelection {
     std::optional<ArrayId> array_id;
     std::string hold_name;  // A qualified name, or a name for its newest hold. Empty: the newest restore point.
-    std::string bucket;     // See ArraySummary. Empty: both.
+    std::string bucket;     // See ArraySummary. Empty: all, but the replica only as a last resort.
     std::optional<TimelineId> timeline_id;  // Only its states and their ancestors count.
     bool uses_newest_shards = false;        // Each shard's newest root, in place of a manifest.
     bool skips_incomplete_points = false;   // An earlier manifest replaces one that lacks data.
+    std::optional<uint64_t> max_time_ms;    // Selects the newest manifest whose instant is not after this Unix time.
 };
 
 struct SelectedState {
@@ -46,6 +47,10 @@ struct ArraySummary {
     VolumeId next_volume_id = 0;           // The highest in any catalog of it or of `conflicting_ids`.
     SelectedState selected;
 
+    // True if it has restore points and nothing else. A running array then keeps them for replica.retention.
+    bool is_replica() const {
+        return root_copies.empty() && selected.base_state && selected.base_state->hold_id == kNoHold;
+    }
     // The qualified names of the holds that the bucket has.
     std::vector<std::string> list_hold_names() const;
 };

@@ -6,8 +6,10 @@
 #include <charconv>
 #include <set>
 
+#include "common/unix_time.h"
 #include "io/object_listing.h"
 #include "log/root_copies.h"
+#include "replica/retention.h"
 #include "restore/state_selection.h"
 #include "segment/restore_source.h"
 
@@ -80,15 +82,21 @@ std::string describe_remedy(const Status& error, std::string_view table) {
 
 Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, const ArraySelection& selection) {
     const std::optional<ArrayId> array_id = selection.array_id;
-    if (selection.bucket == "restore_source" && runtime.source_object_store == nullptr) {
-        co_return make_error(StatusCode::kInvalidArgument,
-                             "--bucket restore_source needs a [restore_source] table in the configuration file");
+    const std::pair<std::string, ObjectStore*> tables[] = {{"restore_source", runtime.source_object_store},
+                                                           {"object_store", &runtime.object_store},
+                                                           {"replica", runtime.replica_object_store}};
+    if (std::ranges::count(tables, std::pair<std::string, ObjectStore*>(selection.bucket, nullptr)) > 0) {
+        co_return make_error(StatusCode::kInvalidArgument, "--bucket {0} needs a [{0}] table in the configuration file",
+                             selection.bucket);
     }
     std::vector<ArraySummary> arrays;
-    for (ObjectStore* object_store : get_object_stores(runtime)) {
+    for (const auto& [table, object_store] : tables) {
+        // The replica is never newer than the first bucket, and can be unreachable.
+        const bool is_searched = selection.bucket.empty()
+                                     ? object_store != runtime.replica_object_store || arrays.empty()
+                                     : selection.bucket == table;
+        if (!is_searched || object_store == nullptr) continue;
         const Runtime bucket = runtime.replace_object_store(*object_store);
-        const std::string table = object_store == &runtime.object_store ? "object_store" : "restore_source";
-        if (!selection.bucket.empty() && selection.bucket != table) continue;
         Result<std::vector<ArrayId>> array_ids = std::vector{array_id.value_or(0)};
         if (!array_id) array_ids = co_await list_array_prefixes(bucket);
         if (!array_ids.ok()) {
@@ -196,6 +204,30 @@ Status check_unselected_arrays(std::span<const ArraySummary> arrays, std::span<c
     return {};
 }
 
+Task<Status> select_earlier_point(Runtime runtime, ArraySummary& array, uint64_t time_ms) {
+    SelectedState& selected = array.selected;
+    if (!selected.base_state || !selected.base_state->point_id)
+        co_return make_error(StatusCode::kInvalidArgument, "--before needs the restore points of release 0.6 or later");
+    const Runtime bucket = runtime.replace_object_store(*array.object_store);
+    const std::vector<RestorePointKey> keys = std::exchange(selected.earlier_manifests, {});
+    if (selected.base_state->time_ms <= time_ms) co_return Status();
+    const Result<size_t> count = co_await count_manifests_up_to(bucket, keys, time_ms);
+    CO_RETURN_IF_ERROR(count.status());
+    Result<StoredState> state = *selected.base_state;
+    if (!keys.empty()) state = co_await read_stored_state(bucket, keys[std::max<size_t>(*count, 1) - 1]);
+    CO_RETURN_IF_ERROR(state.status());
+    if (*count == 0) {
+        co_return make_error(
+            StatusCode::kNotFound,
+            "the oldest restore point of array {:016x} in the bucket of [{}] is from {}, after --before {}{}",
+            array.array_id, array.bucket, format_unix_time(state->time_ms), format_unix_time(time_ms),
+            array.root_copies.empty() ? "" : "; a replica keeps earlier ones, for --bucket replica");
+    }
+    selected.catalog_state = selected.base_state = *std::move(state);
+    selected.has_later_shards = false;
+    co_return Status();
+}
+
 }  // namespace
 
 Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySelection selection) {
@@ -224,6 +256,10 @@ Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySele
     if (selected->empty()) {
         co_return make_error(StatusCode::kNotFound, "no array in the bucket has an active hold {:?}:\n{}",
                              selection.hold_name, describe_arrays(*arrays));
+    }
+    for (ArraySummary& array : *selected) {
+        if (selection.max_time_ms)
+            CO_RETURN_IF_ERROR(co_await select_earlier_point(runtime, array, *selection.max_time_ms));
     }
     if (selection.array_id || !std::ranges::all_of(*selected, is_drill)) co_return selected;
     co_return make_error(StatusCode::kInvalidArgument, "only a drill was found; to use it, add --array-id:\n{}",

@@ -262,7 +262,7 @@ private:
                                                     .follows_new_points = !selection_.timeline_id,
                                                     .has_later_shards = is_outdated,
                                                     .corrupt_keys = list_corrupt_manifests(head, *newest)};
-            if (!selection_.skips_incomplete_points) continue;
+            if (!selection_.skips_incomplete_points && !selection_.max_time_ms) continue;
             SelectedState& result = selected.back().selected;
             result.follows_new_points = false;
             result.corrupt_keys.clear();

@@ -25,6 +25,7 @@ std::vector<SourceObject> get_source_objects(const Runtime& runtime, const Linea
         if (source_id == 0) break;
         key.array_id = source_id;
         for (ObjectStore* object_store : get_object_stores(runtime)) objects.push_back({*object_store, key});
+        if (runtime.replica_object_store != nullptr) objects.push_back({*runtime.replica_object_store, key});
     }
     return objects;
 }

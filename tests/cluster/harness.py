@@ -28,6 +28,7 @@ BINARY = Path(os.environ.get("VDARRAY_BINARY", REPOSITORY / "build/release/vdarr
 CONTROLLERS = ["controller-0", "controller-1"]
 DRIVES = [f"drive-{index:02}" for index in range(14)]
 OBJECT_STORE = "object-store"
+REPLICA_STORE = "replica-store"
 PORT_BLOCK_SIZE = 100
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -137,13 +138,14 @@ class Cluster:
     def run_json(self, *arguments):
         return json.loads(self.run_cli(*arguments, "--json").stdout)
 
-    def start(self, settings=None, profile="dev", drive_count=None, spare_count=None):
+    def start(self, settings=None, profile="dev", drive_count=None, spare_count=None, has_replica=False):
         """Runs `cluster up`, which starts the stopped nodes. settings maps configuration keys to values."""
         self.check_no_node_crashed()
         is_new = not self.directory.exists()
         assignments = [f"--set={key}={value}" for key, value in (settings or {}).items()]
         assignments += [f"--drive-count={drive_count}"] if drive_count else []
         assignments += [f"--spare-count={spare_count}"] if spare_count else []
+        assignments += ["--replica"] if has_replica else []
         self.run_cli("cluster", "up", "--profile", profile, "--base-port", self.base_port, *assignments)
         self._stopped_nodes.clear()
         if is_new:
@@ -223,13 +225,13 @@ class Cluster:
         time.sleep(0.3)
         return self.wait_for_status(is_flushed, "all writes are flushed", timeout)
 
-    def get_bucket_settings(self):
-        """Returns the object_store table of the configuration file."""
-        return tomllib.loads(self.config_path.read_text())["object_store"]
+    def get_bucket_settings(self, table="object_store"):
+        """Returns that table of the configuration file."""
+        return tomllib.loads(self.config_path.read_text())[table]
 
-    def set_bucket_denials(self, rules):
+    def set_bucket_denials(self, rules, table="object_store"):
         """Replaces the stand-in's access rules, which docs/object-store.md describes."""
-        url = self.get_bucket_settings()["endpoint"] + "/?denials"
+        url = self.get_bucket_settings(table)["endpoint"] + "/?denials"
         HTTP_OPENER.open(urllib.request.Request(url, json.dumps(rules).encode(), method="PUT"), timeout=10).close()
 
     def get_admin_url(self, name):

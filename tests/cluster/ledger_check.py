@@ -18,7 +18,8 @@ import pytest
 from attached_guest import HOST_NAME, AttachedGuest, create_granted_volumes, register_guest
 from guest_image import build_guest_image
 from harness import CONTROLLERS, DRIVES, run_command, wait_until
-from recovery import replace_nodes, run_restore, select_volumes, verify_bucket
+from recovery import replace_nodes, run_restore, select_volumes, set_config_values, verify_bucket
+from replica import destroy_region, parse_time
 
 POSTGRESQL_PACKAGES = ["postgresql-15", "postgresql-client-15", "libpq5", "libicu72", "libxml2"]
 CLIENT_COUNT = 4
@@ -235,6 +236,13 @@ def test_clone_and_rollback_recover_a_dropped_table(image, make_cluster):
         guest.assert_no_io_errors()
 
 
+def restart_server(guest, database):
+    """Starts the database on the volumes `data` and `wal`, after a crash."""
+    guest.run_command(f"mkdir /wal && mount -t ext4 {guest.wait_for_device('wal')} /wal")
+    guest.run_command(f"mount -t ext4 {guest.wait_for_device('data')} /mnt && rm /mnt/data/postmaster.pid")
+    start_server(guest, database)
+
+
 def get_instant(report):
     return min(datetime.fromisoformat(volume["restore_point"]).timestamp() for volume in report["volumes"])
 
@@ -273,11 +281,64 @@ def test_a_database_on_two_shards_starts_from_a_restore_after_the_loss_of_all_no
     assert select_volumes(report, "complete") == ["data", "wal"]
     with AttachedGuest(image, cluster.start()) as guest:
         guest.connect_paths()
-        guest.run_command(f"mkdir /wal && mount -t ext4 {guest.wait_for_device('wal')} /wal")
-        guest.run_command(f"mount -t ext4 {guest.wait_for_device('data')} /mnt && rm /mnt/data/postmaster.pid")
-        start_server(guest, database)
+        restart_server(guest, database)
         check_ledger(database, cluster.scratch_directory, get_instant(report))
         print(guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && pg_checksums --check -D /mnt/data"))
         guest.assert_no_io_errors()
     print(f"the restore point was {loss_time - get_instant(report):.1f} s old")
     assert loss_time - get_instant(report) <= 10
+
+
+@pytest.mark.usefixtures("isolated_network")
+def test_a_database_starts_from_the_replica_after_the_loss_of_all_nodes_and_the_bucket(image, make_cluster):
+    cluster = make_cluster().start(has_replica=True)
+    register_guest(cluster)
+    create_granted_volumes(cluster, "data", "wal", size="4GiB")
+    database = Database(image, cluster.base_port + 98)  # The last port is that of the replica.
+
+    with AttachedGuest(image, cluster) as guest:
+        guest.connect_paths()
+        guest.forward_port(database.port)
+        create_database(guest, guest.wait_for_device("data"), guest.wait_for_device("wal"))
+        start_server(guest, database)
+        database.run_program("pgbench", "--initialize", "--init-steps=dtGvp")
+        with database.start_pgbench(cluster.scratch_directory) as pgbench:
+            try:
+                database.wait_for_commits(500)
+                start_time = time.time()
+                lags = []
+
+                def run_checkpoint():
+                    database.run_query("CHECKPOINT")
+                    replica = cluster.get_status()["replica"]
+                    lags.append(replica["lag_seconds"])
+                    return replica if parse_time(replica["restore_point"]) > start_time else None
+
+                reported_instant = wait_until(run_checkpoint, "the replica has the commits")["restore_point"]
+                # The loss comes just before the next copy, when the lag is highest.
+                cluster.wait_for_status(lambda status: status["replica"]["lag_seconds"] > 8, "the next copy is due")
+                assert pgbench.poll() is None
+                loss_time = time.time()
+                cluster.stop()
+            finally:
+                guest.cut_power()
+
+    set_config_values(cluster, "drive", {"refill_max_rate": "1KiB"})  # The copy then takes hours, as in a large array.
+    restore_start_time = time.time()
+    report = run_restore(destroy_region(cluster))
+    assert report["source_bucket"] == "replica" and select_volumes(report, "complete") == ["data", "wal"]
+    assert get_instant(report) >= parse_time(reported_instant)
+    cluster.start()
+    service_time = time.time()
+    with AttachedGuest(image, cluster) as guest:
+        guest.connect_paths()
+        guest.forward_port(database.port)
+        restart_server(guest, database)
+        database_time = time.time()
+        check_ledger(database, cluster.scratch_directory, get_instant(report))
+        assert cluster.get_status()["restore"]["is_source_needed"]
+        print(guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && pg_checksums --check -D /mnt/data"))
+        guest.assert_no_io_errors()
+    print(f"RPO {loss_time - get_instant(report):.1f} s; highest reported lag {max(lags):.1f} s; the array served after "
+          f"{service_time - restore_start_time:.1f} s, and PostgreSQL after {database_time - restore_start_time:.1f} s")
+    assert loss_time - get_instant(report) <= 60

@@ -254,7 +254,9 @@ def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
     rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
     used_metrics = {metric for rule in rules for metric in re.findall(r"vdarray_\w+", rule["expr"])}
     absent_metrics = used_metrics - {series.partition("{")[0] for series in samples}
-    assert absent_metrics == {"vdarray_volume_unreadable", "vdarray_volume_degraded"}  # No volume is affected.
+    # No volume is affected, and test_replica.py checks the gauges of a replica.
+    replica_metrics = {f"vdarray_array_replica_{name}" for name in ["lag_seconds", "stale", "failing"]}
+    assert absent_metrics == {"vdarray_volume_unreadable", "vdarray_volume_degraded"} | replica_metrics
     assert {"vdarray_strip_unrecoverable_total", "vdarray_store_read_errors_total"} <= used_metrics
 
 

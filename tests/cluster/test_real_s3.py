@@ -4,7 +4,6 @@ MinIO is taken from PATH, or installed from conda-forge into build/minio if micr
 """
 
 import base64
-import fcntl
 import os
 import shutil
 import socket
@@ -28,18 +27,8 @@ PAGE_SIZE = 1000
 
 
 def find_or_install_minio():
-    if path := shutil.which("minio"):
-        return path
-    if not shutil.which("micromamba"):
-        pytest.skip("no real S3 server: minio is not in PATH, and micromamba is not available to install it")
-    prefix = REPOSITORY / "build/minio"
-    prefix.parent.mkdir(exist_ok=True)
-    with open(prefix.with_suffix(".lock"), "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (prefix / "bin/minio").exists():
-            run_command("micromamba", "create", "--yes", "--prefix", prefix, "--override-channels",
-                        "--channel", "conda-forge", "minio-server", timeout=600)
-    return prefix / "bin/minio"
+    result = run_command(REPOSITORY / "scripts/install_minio.sh", timeout=600)
+    return result.stdout.strip() or pytest.skip(result.stderr)
 
 
 class MinioServer:

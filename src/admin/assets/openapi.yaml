@@ -1319,6 +1319,22 @@ components:
             seconds_until_stall:
               type: [integer, "null"]
               description: How long the current writes could continue without flush until the first shard stalls.
+        replica:
+          type: [object, "null"]
+          description: The second bucket. Null if none is configured.
+          properties:
+            lag_seconds:
+              type: [number, "null"]
+              description: >-
+                At least the age of the oldest change that a restore from it would lack. The age of the array while it
+                has no known restore point. Null until the controller has read the catalog.
+            is_stale: {type: boolean, description: Whether the lag is well above store.flush_age plus replica.interval.}
+            restore_point: {type: [string, "null"], description: The instant of its newest restore point.}
+            oldest_restore_point: {type: [string, "null"]}
+            remaining_bytes: {type: integer, description: Of the restore point that is being copied.}
+            pinned_bytes: {type: integer, description: Garbage that the first bucket keeps for that restore point.}
+            is_failing: {type: boolean, description: "Whether copies, those of one drive, or deletions fail."}
+            error: {type: [string, "null"], description: Why the last copy failed.}
         redundancy: {$ref: "#/components/schemas/Redundancy"}
         traffic:
           type: object

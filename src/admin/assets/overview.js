@@ -31,7 +31,8 @@ function renderTraffic(traffic) {
   renderCard("waiting", formatNoun(count, "request"), detail);
 }
 
-function renderSummary({ tolerable_failures: tolerable, capacity, object_store: objectStore, has_catalog: hasCatalog }) {
+function renderSummary(status) {
+  const { tolerable_failures: tolerable, capacity, object_store: objectStore, has_catalog: hasCatalog, replica } = status;
   const secondsUntilStall = objectStore.seconds_until_stall;
   renderCard("tolerable", formatNoun(tolerable.drives, "drive"), `and ${tolerable.controllers || "no"} controller`);
   renderCard(
@@ -46,6 +47,14 @@ function renderSummary({ tolerable_failures: tolerable, capacity, object_store: 
     objectStore.is_restore_point_known ? formatSeconds(objectStore.lag_seconds) : "unknown",
     secondsUntilStall === null ? "no writes" : `buffers would last ${formatSeconds(secondsUntilStall)} without flush`,
   );
+  renderReplica(replica);
+}
+
+function renderReplica(replica) {
+  if (!replica) return renderCard("replica", "none", "no second bucket is configured");
+  const copying = replica.remaining_bytes ? `${formatSize(replica.remaining_bytes)} to copy` : "nothing is being copied";
+  const lag = replica.restore_point ? formatSeconds(replica.lag_seconds) : "no restore point";
+  renderCard("replica", lag, replica.error ? "copying fails" : copying);
 }
 
 function makeNode(name, state, ...details) {

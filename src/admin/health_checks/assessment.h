@@ -67,6 +67,9 @@ void check_shards(HealthAssessment& assessment);
 // Sets the members of the report that concern the object store.
 void check_object_store(HealthAssessment& assessment);
 
+// Follows check_object_store, and sets the members of the report that concern the replica.
+void check_replica(HealthAssessment& assessment);
+
 void check_fitness(HealthAssessment& assessment);
 
 void check_flush(HealthAssessment& assessment);

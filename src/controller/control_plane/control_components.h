@@ -46,6 +46,7 @@ struct ControlComponents {
     ForkDetector fork_detector;
     BucketVerifier bucket_verifier;
     RestartVerifier restarts;
+    ReplicaProgress replica_progress;
 };
 
 }  // namespace vdarray

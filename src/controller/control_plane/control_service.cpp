@@ -184,6 +184,7 @@ Task<Result<EmptyReply>> ControlService::serve(ReleaseShard request) {
 
 Task<Result<MarkerRequest::Reply>> ControlService::serve(MarkerRequest request) {
     CO_RETURN_IF_ERROR(check_shard_command(request.id.view, /*shard=*/0));
+    components_.replica_progress = request.replica_progress;
     co_return co_await serve_marker_request(components_.workers, request);
 }
 
@@ -282,6 +283,14 @@ Task<ArrayStatus> ControlService::get_status() {
             ShardStatus& merged = shard.shard == kCatalogShard ? status.catalog_shard : status.shards[shard.shard];
             if (shard.epoch > merged.epoch || (!merged.owner && merged.problem.empty())) merged = shard;
         }
+    }
+    if (!status.catalog_shard.replica && status.config->replica.is_enabled() && status.catalog) {
+        const ReplicaProgress& progress = components_.replica_progress;
+        status.catalog_shard.replica = {
+            .point_time_ms = progress.point_time_ms,
+            .lag = progress.get_lag(runtime_.executor.get_unix_time_ms(), status.catalog->creation_time_ms),
+            .copy_error =
+                status.catalog_shard.owner ? "the leader was started without [replica] in its configuration file" : ""};
     }
     for (ShardStatus& shard : status.shards) {
         const Topology& topology = components_.catalog.get_snapshot()->topology;

@@ -167,10 +167,11 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
     const Runtime relayed_runtime = runtime_.replace_object_store(components_.catalog_store);
-    markers_.emplace(
-        MarkerService::Options{runtime_, config_, components_.catalog, components_.peer, components_.workers});
+    markers_.emplace(MarkerService::Options{runtime_, config_, components_.catalog, components_.peer,
+                                            components_.workers, components_.replica_progress});
     restore_points_.emplace(RestorePointPublisher::Options{relayed_runtime, config_, components_.catalog, *markers_,
                                                            [this] { return components_.drives.get_statuses(); }});
+    if (runtime_.replica_object_store != nullptr) start_replica_service();
     role_tasks_.spawn(run_hold_service(relayed_runtime, components_.catalog, *markers_));
     role_tasks_.spawn(release_source_when_copied(components_.catalog, *restore_points_, callbacks_.get_status));
     role_tasks_.spawn(run_spare_service(relayed_runtime, components_.registry.get_spares(), components_.catalog,
@@ -180,6 +181,19 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(
         run_deletion_service(components_.catalog, components_.workers, components_.collector, components_.drives));
     role_tasks_.spawn(run_encryption_service(components_.keys, components_.catalog, callbacks_.get_status));
+}
+
+void Coordinator::start_replica_service() {
+    replica_.emplace(ReplicaService::Options{
+        .runtime = runtime_,
+        .config = config_,
+        .catalog = components_.catalog.get_snapshot(),
+        .background_threads = components_.workers.get_background_threads(),
+        .progress = components_.replica_progress,
+        .get_newest_point = std::bind_front(&RestorePointPublisher::get_published_point, &*restore_points_),
+        .set_pinned_id = std::bind_front(&MarkerService::set_pinned_id, &*markers_),
+        .is_own_manifest = std::bind_front(&RestorePointPublisher::is_own_manifest, &*restore_points_),
+        .is_drive_responding = [this](size_t drive) { return components_.drives.find_process(drive) != nullptr; }});
 }
 
 Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
@@ -263,6 +277,7 @@ Task<> Coordinator::keep_role() {
     while (pending_change_ == RoleChange::kNone) co_await changed_.wait();
     if (has_session()) failover_.record_session_end();
     role_tasks_.cancel_all();
+    replica_.reset();
     restore_points_.reset();
     markers_.reset();
     leadership_.reset();
@@ -381,6 +396,7 @@ std::optional<ShardStatus> Coordinator::find_catalog_status() const {
         status->redundancy.is_root_copy_superseded = log->is_root_copy_superseded();
         if (restore_points_ && !restore_points_->is_verification_pending())
             status->redundancy.checked_verification_ids = log->list_checked_verifications();
+        if (replica_) status->replica = replica_->get_status();
         status->outage = log->get_outage();
         status->vacated_slot_mask = log->get_vacated_slots();
         status->origin_id = log->get_root().lineage.origin_id;

@@ -9,6 +9,7 @@
 #include "controller/control_plane/failover/failover_monitor.h"
 #include "controller/control_plane/leadership.h"
 #include "controller/control_plane/restore_point_publisher.h"
+#include "replica/replica_service.h"
 
 namespace vdarray {
 
@@ -48,6 +49,7 @@ private:
     Task<> run_election_round(Instant start_time);
     Status check_array_id() const;
     Task<> try_to_lead(const DriveSurvey& survey);
+    void start_replica_service();
     Task<Result<Catalog>> load_catalog(const Root& root);
     void apply_survey(const DriveSurvey& survey);
     Task<> admit_follower();
@@ -88,6 +90,7 @@ private:
     std::optional<Leadership> leadership_;
     std::optional<MarkerService> markers_;
     std::optional<RestorePointPublisher> restore_points_;
+    std::optional<ReplicaService> replica_;
     TaskScope role_tasks_;  // Cancelled when the role ends.
     TaskScope tasks_;
 };

@@ -45,6 +45,8 @@ Task<std::vector<MarkerReport>> MarkerService::query_shards(HoldId hold_id) cons
 
 Task<std::vector<MarkerReport>> MarkerService::send_request(MarkerRequest request) const {
     request.published_id = published_id_;
+    request.pinned_id = pinned_id_;
+    request.replica_progress = options_.replica_progress;
     TaskScope scope(options_.runtime.executor);
     Future<Result<MarkerRequest::Reply>> peer_call = start_task(scope, options_.peer.call(request));
     std::vector<MarkerReport> reports = (co_await serve_marker_request(options_.workers, request)).reports;

@@ -26,6 +26,7 @@ public:
         CatalogService& catalog;
         PeerLink& peer;
         const WorkerPool& workers;
+        const ReplicaProgress& replica_progress;
     };
 
     explicit MarkerService(const Options& options);
@@ -38,6 +39,8 @@ public:
     // Gives false if the bucket lacks a strip of the collected hold, or if a shard has changed owner.
     Task<bool> audit_hold(RestorePointKey key);
     void set_published_id(RestorePointId id) { published_id_ = id; }
+    // `id` is that of the last published restore point, or empty. Its owners retain it until the next call.
+    void set_pinned_id(RestorePointId id) { pinned_id_ = id; }
 
 private:
     struct BarrierResult {
@@ -56,6 +59,7 @@ private:
     const Epoch view_;
     uint64_t last_number_ = 0;  // Of a marker or an audit.
     RestorePointId published_id_;
+    RestorePointId pinned_id_;
     bool is_barrier_running_ = false;  // A shard has one MarkerGate.
     Condition barrier_finished_;
     prometheus::Counter& abandoned_count_;

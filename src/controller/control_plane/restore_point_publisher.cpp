@@ -58,8 +58,11 @@ Task<> RestorePointPublisher::request_restore_point() {
 
 Task<> RestorePointPublisher::run_publications() {
     while (true) {
+        const uint64_t query_time_ms = options_.runtime.executor.get_unix_time_ms();
         // The query also announces the last publication.
-        if (is_restore_point_due(co_await options_.markers.query_shards())) {
+        const std::vector<MarkerReport> reports = co_await options_.markers.query_shards();
+        advance_complete_time(reports, query_time_ms);
+        if (is_restore_point_due(reports)) {
             co_await publish_restore_point();
             co_await options_.markers.query_shards();
         }
@@ -67,13 +70,25 @@ Task<> RestorePointPublisher::run_publications() {
     }
 }
 
+void RestorePointPublisher::advance_complete_time(std::span<const MarkerReport> reports, uint64_t query_time_ms) {
+    if (!published_point_ ||
+        std::ranges::count(reports, MarkerOutcome::kDone, &MarkerReport::outcome) < std::ssize(reports))
+        return;
+    const uint64_t age_ms = std::chrono::ceil<std::chrono::milliseconds>(get_restore_point_age(reports)).count();
+    uint64_t& complete_time_ms = published_point_->complete_time_ms;
+    complete_time_ms = std::max(complete_time_ms, query_time_ms - std::min(age_ms, query_time_ms));
+}
+
+Duration RestorePointPublisher::get_restore_point_age(std::span<const MarkerReport> reports) const {
+    return std::max(get_catalog_log().get_restore_point_age(),
+                    std::ranges::max(reports, {}, &MarkerReport::restore_point_age).restore_point_age);
+}
+
 bool RestorePointPublisher::is_restore_point_due(std::span<const MarkerReport> reports) {
     const bool is_catalog_changed = has_catalog_changed();
     if (manifest_state_ == ManifestState::kAbsent || manifest_state_ == ManifestState::kLost) return true;
     if (completed_request_number_ < request_number_) return true;
-    const Duration age = std::max(get_catalog_log().get_restore_point_age(),
-                                  std::ranges::max(reports, {}, &MarkerReport::restore_point_age).restore_point_age);
-    if (age >= kMarkerAgeFraction * options_.config.store.flush_age) return true;
+    if (get_restore_point_age(reports) >= kMarkerAgeFraction * options_.config.store.flush_age) return true;
     const bool have_shards_changed = !std::ranges::equal(reports, published_positions_, {}, &MarkerReport::position);
     // The drives repair only live objects, and the last restore point can also have lost others.
     if (detect_object_repair() && have_shards_changed) return true;
@@ -123,6 +138,7 @@ Task<> RestorePointPublisher::publish_restore_point() {
     const std::optional<RestorePointKey> previous_key = std::exchange(published_key_, manifest.key);
     manifest_state_ = ManifestState::kValid;
     published_count_.Increment();
+    published_point_ = std::make_shared<PublishedPoint>(PublishedPoint{manifest, manifest.time_ms});
     published_catalog_ = point.catalog;
     published_positions_.clear();
     for (const Root& root : manifest.shard_roots) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/control_plane/marker_service.h"
+#include "replica/published_point.h"
 
 namespace vdarray {
 
@@ -27,6 +28,9 @@ public:
     bool is_verification_pending() const;
     // The manifests that a fork of the array has uploaded.
     const std::vector<RestorePointKey>& get_foreign_keys() const { return foreign_keys_; }
+    bool is_own_manifest(const RestorePointKey& key) const;
+    // The last one of this view, or null.
+    PublishedPointPointer get_published_point() const { return published_point_; }
 
 private:
     enum class ManifestState : uint8_t {
@@ -39,6 +43,9 @@ private:
     ShardLog& get_catalog_log() const { return *options_.catalog.get_log(); }
     bool is_check_requested() const;
     Task<> run_publications();
+    // `reports` were requested at the Unix time `query_time_ms`.
+    void advance_complete_time(std::span<const MarkerReport> reports, uint64_t query_time_ms);
+    Duration get_restore_point_age(std::span<const MarkerReport> reports) const;
     bool is_restore_point_due(std::span<const MarkerReport> reports);
     bool has_catalog_changed();
     // Returns whether the drives have completed a repair of lost objects since the last call.
@@ -46,12 +53,12 @@ private:
     Task<> publish_restore_point();
     Task<> run_checks();
     Task<Status> check_manifests(bool reads_manifest);
-    bool is_own_manifest(const RestorePointKey& key) const;
     Task<> wait_until_strips_are_uploaded() const;
     Task<> delete_manifests(std::vector<RestorePointKey> keys) const;
 
     Options options_;
     std::optional<RestorePointKey> published_key_;  // The last one of this view.
+    std::shared_ptr<PublishedPoint> published_point_;
     std::vector<ShardPosition> published_positions_;
     CatalogSnapshot published_catalog_;  // Or a later one with the same contents.
     CatalogSnapshot changed_catalog_;    // The last one whose contents were found to differ.

@@ -37,6 +37,7 @@ ShardMarkers::ShardMarkers(const Options& options)
 }
 
 MarkerReport ShardMarkers::serve_request(const MarkerRequest& request, Sequence appended_sequence) {
+    if (request.published_id >= published_id_ || request.id.view > published_id_.view) record_pin(request.pinned_id);
     if (request.published_id > published_id_) record_publication(request.published_id);
     const Root& root = options_.log.get_root();
     MarkerReport report{.shard = root.shard,
@@ -137,11 +138,19 @@ Task<> ShardMarkers::collect_checkpoint(HoldId hold_id, Marker& marker) const {
 void ShardMarkers::record_publication(RestorePointId id) {
     published_id_ = id;
     if (markers_.contains(kNoHold) && markers_.at(kNoHold)->id == id) {
+        if (published_marker_ && published_marker_->id == pinned_id_) pinned_marker_ = std::move(published_marker_);
         published_marker_ = std::move(markers_.extract(kNoHold).mapped());
         options_.log.record_restore_point(*published_marker_->root);
     }
     options_.store.retry_retained_deletions();
     if (inherited_checkpoint_ && searches_.get_task_count() == 0) searches_.spawn(release_inherited_checkpoint());
+}
+
+void ShardMarkers::record_pin(RestorePointId id) {
+    pinned_id_ = id;
+    if (!pinned_marker_ || pinned_marker_->id == id) return;
+    pinned_marker_.reset();
+    options_.store.retry_retained_deletions();
 }
 
 // An idle shard has no deletion that would start the search.
@@ -180,6 +189,7 @@ bool ShardMarkers::is_segment_retained(const SegmentId& segment) const {
     if (!is_rule_enabled(Rule::kRetainRestorePointSegments)) return false;
     return (inherited_checkpoint_ && segment <= inherited_checkpoint_->max_segment_id) ||
            (published_marker_ && published_marker_->contains_segment(segment)) ||
+           (pinned_marker_ && pinned_marker_->contains_segment(segment)) ||
            discovered_roots_.contains_segment(segment) ||
            std::ranges::any_of(markers_, [&](const auto& entry) { return entry.second->contains_segment(segment); });
 }

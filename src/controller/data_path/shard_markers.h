@@ -61,6 +61,7 @@ private:
     Task<> list_segments(Marker& marker, CapturedCheckpoint capture) const;
     Task<> collect_checkpoint(HoldId hold_id, Marker& marker) const;
     void record_publication(RestorePointId id);
+    void record_pin(RestorePointId id);
     Task<> release_inherited_checkpoint();
     Task<Result<std::vector<StoredRootKey>>> list_manifests() const;
 
@@ -68,6 +69,9 @@ private:
     std::map<HoldId, std::unique_ptr<Marker>> markers_;
     std::unique_ptr<Marker> published_marker_;  // The last one of this owner.
     RestorePointId published_id_;
+    // An earlier value of `published_marker_`. It binds no successor, so a change of owner can make the copy fail.
+    std::unique_ptr<Marker> pinned_marker_;
+    RestorePointId pinned_id_;
     // Until its manifest, or a later one, is in the bucket. A leader, even a deposed one, can still upload it.
     std::optional<ReportedCheckpoint> inherited_checkpoint_;
     DiscoveredRoots discovered_roots_;

@@ -5,7 +5,6 @@
 #include "store/manifest.h"
 
 namespace vdarray {
-namespace {
 
 Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader reader, Bytes encoded_state,
                                                                 bool omits_lost_runs) {
@@ -18,8 +17,6 @@ Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader read
     std::ranges::sort(segments, {}, &ListedSegment::id);
     co_return segments;
 }
-
-}  // namespace
 
 // A run's footer is written after all of its segments.
 SegmentId get_max_segment_id(const Root& root) {

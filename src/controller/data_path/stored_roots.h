@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "format/restore_point_manifest.h"
+#include "store/chunk.h"
 #include "store/store.h"
 
 namespace vdarray {
@@ -23,6 +24,10 @@ struct RootSegments {
 
 // No segment of `root` is above the result.
 SegmentId get_max_segment_id(const Root& root);
+
+// Gives the segments of a Checkpoint::state in ascending order. See StoredRootReader::read_segments.
+Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader reader, Bytes encoded_state,
+                                                                bool omits_lost_runs = false);
 
 struct StoredRootReader {
     Task<Result<Root>> read_root(StoredRootKey key) const;

@@ -1,0 +1,39 @@
+// What the leader knows about the second bucket. See docs/disaster-recovery.md.
+#pragma once
+
+#include <string>
+
+#include "common/codec.h"
+#include "common/types.h"
+
+namespace vdarray {
+
+// The follower keeps the last value, so that the lag stays known if the replica is unreachable after a failover.
+struct ReplicaProgress {
+    // Unix times, or 0 if the replica has no complete restore point.
+    uint64_t point_time_ms = 0;     // RestorePointManifest::time_ms of the newest one.
+    uint64_t complete_time_ms = 0;  // It has every change that was acknowledged before. Later, if the array was idle.
+
+    // An upper bound on the age of the oldest change that the replica lacks.
+    Duration get_lag(uint64_t now_ms, uint64_t array_creation_time_ms) const {
+        return (now_ms - std::min(now_ms, point_time_ms == 0 ? array_creation_time_ms : complete_time_ms)) * 1ms;
+    }
+    VDARRAY_TAGGED_FIELDS(point_time_ms, complete_time_ms)
+};
+
+struct ReplicaStatus {
+    uint64_t point_time_ms = 0;         // See ReplicaProgress.
+    Duration lag{};                     // Likewise.
+    bool is_current = false;            // It has the array's newest restore point, whose lag is more exact.
+    uint64_t oldest_point_time_ms = 0;  // 0: unknown.
+    uint64_t remaining_bytes = 0;       // Of the restore point that is being copied.
+    uint64_t pinned_bytes = 0;          // See Config::Replica::pin_limit.
+    std::string copy_error;             // Of the last attempt.
+    std::string drive_error;            // Other drives copy that drive's strips.
+    std::string retention_error;
+
+    VDARRAY_TAGGED_FIELDS(point_time_ms, lag, is_current, oldest_point_time_ms, remaining_bytes, pinned_bytes,
+                          copy_error, drive_error, retention_error)
+};
+
+}  // namespace vdarray

@@ -1,0 +1,94 @@
+#include "replica/retention.h"
+
+#include "io/object_listing.h"
+#include "log/restore_point_manifests.h"
+#include "rpc/node_directory.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxDeletionCount = 32;  // In flight, per caller.
+
+Task<Status> delete_objects(Runtime replica, std::span<const std::string> keys) {
+    while (!keys.empty()) {
+        std::vector<Task<Status>> deletions;
+        for (; !keys.empty() && deletions.size() < kMaxDeletionCount; keys = keys.subspan(1)) {
+            deletions.push_back(retry_request(
+                replica.random, [&replica, &key = keys.front()] { return replica.object_store.delete_object(key); }));
+        }
+        for (const Status& status : co_await await_all(std::move(deletions))) CO_RETURN_IF_ERROR(status);
+    }
+    co_return Status();
+}
+
+// A forced takeover can return to a checkpoint that precedes `oldest`.
+bool is_expired(const StripKey& key, const PointSegments& newest, const PointSegments& oldest) {
+    return key.shard < oldest.size() && key.segment < oldest[key.shard]->checkpoint.segment_floor &&
+           !oldest[key.shard]->contains_segment(key.segment) && !newest[key.shard]->contains_segment(key.segment);
+}
+
+Task<Status> sweep_drive(Runtime replica, uint16_t drive, const PointSegments& newest, const PointSegments& oldest,
+                         SweepResult& result) {
+    ObjectPager pager(replica.object_store, get_drive_prefix(newest.front()->address.array_id, drive));
+    while (!pager.is_finished()) {
+        const auto page = co_await retry_request(replica.random, [&] { return pager.read_next_page(); });
+        CO_RETURN_IF_ERROR(page.status());
+        std::vector<std::string> expired_keys;
+        for (const FileEntry& object : *page) {
+            const std::optional<StripKey> key = parse_object_key(object.name);
+            if (!key || key->shard >= newest.size()) continue;
+            result.absent_strip_count -= newest[key->shard]->contains_strip(*key, object.size);
+            if (is_expired(*key, newest, oldest)) expired_keys.push_back(object.name);
+        }
+        if (result.deletion_status.ok()) result.deletion_status.Update(co_await delete_objects(replica, expired_keys));
+    }
+    co_return Status();
+}
+
+}  // namespace
+
+Task<Result<size_t>> count_manifests_up_to(Runtime bucket, std::span<const RestorePointKey> keys, uint64_t time_ms) {
+    size_t count = 0;
+    for (size_t end = keys.size(); count < end;) {
+        const size_t middle = std::midpoint(count, end - 1);
+        size_t index = middle;
+        Result<RestorePointManifest> manifest;
+        for (; index < end; ++index) {
+            manifest = co_await read_restore_point_manifest(bucket, keys[index]);
+            if (manifest.ok()) break;
+            if (!absl::IsNotFound(manifest.status()) && !absl::IsDataLoss(manifest.status()))
+                co_return manifest.status();
+        }
+        if (manifest.ok() && manifest->time_ms <= time_ms) {
+            count = index + 1;
+        } else {
+            end = middle;
+        }
+    }
+    co_return count;
+}
+
+Task<Result<RestorePointManifest>> delete_expired_manifests(Runtime replica, std::vector<RestorePointKey> keys,
+                                                            uint64_t time_ms) {
+    const Result<size_t> count = co_await count_manifests_up_to(replica, keys, time_ms);
+    CO_RETURN_IF_ERROR(count.status());
+    std::vector<std::string> expired_keys;
+    while (expired_keys.size() + 1 < *count)
+        expired_keys.push_back(format_restore_point_key(keys[expired_keys.size()]));
+    CO_RETURN_IF_ERROR(co_await delete_objects(replica, expired_keys));
+    co_return co_await read_restore_point_manifest(replica, keys.at(expired_keys.size()));
+}
+
+Task<Result<SweepResult>> sweep_strips(Runtime replica, PointSegments newest, PointSegments oldest) {
+    SweepResult result;
+    for (const auto& shard : newest) {
+        for (const ListedSegment& segment : shard->segments) result.absent_strip_count += segment.id.get_width();
+    }
+    std::vector<Task<Status>> sweeps;
+    while (sweeps.size() < replica.directory->get_drive_count())
+        sweeps.push_back(sweep_drive(replica, sweeps.size(), newest, oldest, result));
+    for (const Status& status : co_await await_all(std::move(sweeps))) CO_RETURN_IF_ERROR(status);
+    co_return result;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,30 @@
+// Removes expired restore points from the replica, and checks that the newest one is still whole.
+//
+// A segment is deleted only if the oldest remaining manifest omits it and has a higher segment floor, so that no later
+// restore point can refer to it. That stays true at any later time, so a deposed leader needs no fence.
+#pragma once
+
+#include "replica/point_segments.h"
+
+namespace vdarray {
+
+// In each function, the object store of `bucket` or `replica` is the bucket that has the manifests.
+
+// Gives the number of leading `keys`, which ascend, whose instant is at or before the Unix time `time_ms`. Reads a
+// logarithmic number of them, and skips those that are absent or corrupt.
+Task<Result<size_t>> count_manifests_up_to(Runtime bucket, std::span<const RestorePointKey> keys, uint64_t time_ms);
+
+// Deletes those of `keys` that are not needed to restore the state at `time_ms` or later. Gives the oldest remaining
+// one.
+Task<Result<RestorePointManifest>> delete_expired_manifests(Runtime replica, std::vector<RestorePointKey> keys,
+                                                            uint64_t time_ms);
+
+struct SweepResult {
+    uint64_t absent_strip_count = 0;  // Of the newest restore point. Includes the objects with a wrong size.
+    Status deletion_status;
+};
+
+// Lists every strip in the replica. Deletes those that precede `oldest`, unless that is empty.
+Task<Result<SweepResult>> sweep_strips(Runtime replica, PointSegments newest, PointSegments oldest);
+
+}  // namespace vdarray
