@@ -21,6 +21,7 @@ import expansion
 import performance
 import production_size
 import reconnection
+import replica_cost
 import scaling
 import snapshots
 import store_faults
@@ -32,7 +33,7 @@ from testbed import REFERENCE_RATE, Testbed, TestbedOptions
 
 MODULES = (
     performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling, expansion,
-    production_size, reconnection, snapshots,
+    production_size, reconnection, replica_cost, snapshots,
 )
 SCENARIOS = {name: scenario for module in MODULES for name, scenario in module.SCENARIOS.items()}
 

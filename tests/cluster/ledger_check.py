@@ -315,7 +315,7 @@ def test_a_database_starts_from_the_replica_after_the_loss_of_all_nodes_and_the_
                     return replica if parse_time(replica["restore_point"]) > start_time else None
 
                 reported_instant = wait_until(run_checkpoint, "the replica has the commits")["restore_point"]
-                # The loss comes just before the next copy, when the lag is highest.
+                # The loss comes late in the interval between two copies.
                 cluster.wait_for_status(lambda status: status["replica"]["lag_seconds"] > 8, "the next copy is due")
                 assert pgbench.poll() is None
                 loss_time = time.time()
@@ -339,6 +339,6 @@ def test_a_database_starts_from_the_replica_after_the_loss_of_all_nodes_and_the_
         assert cluster.get_status()["restore"]["is_source_needed"]
         print(guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && pg_checksums --check -D /mnt/data"))
         guest.assert_no_io_errors()
-    print(f"RPO {loss_time - get_instant(report):.1f} s; highest reported lag {max(lags):.1f} s; the array served after "
-          f"{service_time - restore_start_time:.1f} s, and PostgreSQL after {database_time - restore_start_time:.1f} s")
+    print(f"RPO {loss_time - get_instant(report):.1f} s; highest reported lag {max(lags):.1f} s")
+    print(f"RTO {service_time - restore_start_time:.1f} s; PostgreSQL after {database_time - restore_start_time:.1f} s")
     assert loss_time - get_instant(report) <= 60

@@ -188,7 +188,8 @@ def test_lost_objects_of_the_replica_are_copied_again(make_cluster, loses_everyt
 
 
 def test_a_slow_copy_pins_its_restore_point_up_to_the_limit(make_cluster):
-    cluster, _ = start_replicated_cluster(make_cluster, {"replica.pin_limit": "3MiB", "replica.request_timeout": "120s"})
+    settings = {"replica.pin_limit": "3MiB", "replica.request_timeout": "120s"}
+    cluster, _ = start_replicated_cluster(make_cluster, settings)
     array_id = cluster.get_status()["array_id"]
     shard = cluster.list_volumes()[VOLUMES[0]]["shard"]
     # The drives' uploads hang, so the leader keeps copying one restore point.

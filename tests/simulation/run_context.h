@@ -27,6 +27,11 @@ public:
                                       may_share_log_streams(config.controller));
     }
 
+    void connect_replica(SimulatedThread& thread, const std::string& host) {
+        thread.runtime.replica_object_store =
+            replica_clients_.emplace_back(replica_bucket.open(thread.executor, host)).get();
+    }
+
     // Ends the run at its next wait. `check` names the property that failed. The first violation is kept.
     void report_violation(std::string_view check, std::string_view detail);
     const std::optional<std::string>& get_violation() const { return violation_; }
@@ -48,6 +53,7 @@ public:
     Simulation simulation;
     SimulationRandom& random = simulation.get_random();
     NetworkFabric& network = simulation.get_network();
+    SimulatedBucket replica_bucket{simulation.get_scheduler()};  // Used if the configuration has a replica.
     const Tunables tunables;
     const Config& config = tunables.config;
     Runtime& client = simulation.add_process(kClientHost).get_runtime();
@@ -55,6 +61,7 @@ public:
     std::vector<std::string> inapplicable_checks;                           // See RunOptions.
 
 private:
+    std::vector<std::unique_ptr<ObjectStore>> replica_clients_;
     std::optional<std::string> violation_;
 };
 

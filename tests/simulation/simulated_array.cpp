@@ -17,6 +17,8 @@ void SimulatedNode::start() {
     for (size_t thread = 0; thread < thread_count_; ++thread)
         process_->get_runtime(thread).release =
             installed_release != nullptr ? installed_release : context_.client.release;
+    for (size_t thread = 0; thread < thread_count_ && get_config().replica.is_enabled(); ++thread)
+        context_.connect_replica(process_->get_thread(thread), host_);
     is_running_ = true;
     create_objects();
 }

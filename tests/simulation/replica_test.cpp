@@ -1,0 +1,102 @@
+// The replica can restore the restore point that the status reports for it.
+#include <gtest/gtest.h>
+
+#include "admin/health.h"
+#include "simulation/random_faults.h"
+#include "simulation/restore_checks.h"
+#include "simulation/restore_point_schedules.h"
+
+namespace vdarray {
+namespace {
+
+void enable_replica(Tunables& tunables) {
+    Config& config = tunables.config;
+    config.store.flush_age = 100ms;
+    config.replica.endpoint = "http://replica";
+    config.replica.interval = 100ms;
+    config.replica.retention = 1s;
+}
+
+void choose_replica_faults(RunContext& context) {
+    SimulationRandom& random = context.random;
+    context.replica_bucket.faults = {.error_probability = random.choose_from({0.0, 0.2}),
+                                     .lost_reply_probability = random.choose_from({0.0, 0.01}),
+                                     .late_effect_probability = random.choose_from({0.0, 0.02}),
+                                     .is_unreachable = random.generate_bool(0.15),
+                                     .is_full = random.generate_bool(0.15)};
+}
+
+// Returns the time before which the replica has every acknowledged write, if a controller reports a restore point.
+std::optional<Instant> find_reported_time(Scenario& scenario) {
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+        const Instant query_time(scenario.context.get_time());
+        const std::optional<ArrayStatus> status = scenario.get_status(controller);
+        if (!status || !status->catalog_shard.replica || status->catalog_shard.replica->point_time_ms == 0) continue;
+        return query_time - assess_health(*status->config, *status).replica_lag;
+    }
+    return std::nullopt;
+}
+
+void wait_for_replica(Scenario& scenario, Instant time) {
+    scenario.expect_within("replica", 60s, [&] { return find_reported_time(scenario) >= time ? "" : "it lags"; });
+}
+
+void expect_restore_from_replica(Scenario& scenario, Instant included_time) {
+    RunContext& context = scenario.context;
+    scenario.array.crash_all(CrashMode::kKill);
+    context.replica_bucket.faults = {};
+    context.wait_for(context.simulation.get_bucket().max_effect_delay);
+    context.simulation.get_bucket().objects.clear();
+    const std::unique_ptr<ObjectStore> replica =
+        context.replica_bucket.open(dynamic_cast<SimulatedExecutor&>(context.client.executor));
+    context.client.replica_object_store = replica.get();
+    expect_restore(scenario, {.source = {.bucket = "replica"}}, included_time);
+}
+
+void expect_no_violation(const RunOptions& options, uint64_t seed_count) {
+    for (uint64_t seed = 1; seed <= seed_count; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed=" << seed;
+}
+
+// The replica's faults last until the loss, so the newest restore point is often being copied.
+TEST(ReplicaTest, ReportedRestorePointSurvivesRandomFaultsAndTheLossOfTheRegion) {
+    const auto run_schedule = [](Scenario& scenario) {
+        RunContext& context = scenario.context;
+        wait_for_replica(scenario, Instant(context.get_time()));
+        RandomFaults faults(scenario);
+        TaskScope writes(context.client.executor);
+        writes.spawn(run_dependent_writes(scenario));
+        Instant reported_time = Instant::min();
+        for (int count = 0; count < 8; ++count) {
+            choose_replica_faults(context);
+            faults.inject_fault(500ms, /*must_heal=*/true);
+            context.wait_for(context.random.generate_log_duration(10ms, 1s));
+            reported_time = std::max(reported_time, find_reported_time(scenario).value_or(Instant::min()));
+        }
+        scenario.injector.heal_all();
+        writes.cancel_all();
+        expect_restore_from_replica(scenario, reported_time);
+    };
+    expect_no_violation({.schedule = run_schedule, .edit_tunables = enable_replica}, /*seed_count=*/20);
+}
+
+// Collection replaces the segments of each restore point long before they are copied.
+TEST(ReplicaTest, SlowReplicaAdvancesUnderContinuousWrites) {
+    const auto run_schedule = [](Scenario& scenario) {
+        RunContext& context = scenario.context;
+        TaskScope writes(context.client.executor);
+        writes.spawn(run_dependent_writes(scenario));
+        context.wait_for(1s);
+        context.replica_bucket.latency = {.minimum = 500ms, .maximum = 800ms};
+        context.replica_bucket.page_size = 1000;
+        const Instant start_time(context.get_time());
+        wait_for_replica(scenario, start_time);
+        writes.cancel_all();
+        context.replica_bucket.latency = context.simulation.get_bucket().latency;
+        expect_restore_from_replica(scenario, start_time);
+    };
+    expect_no_violation({.schedule = run_schedule, .edit_tunables = enable_replica}, /*seed_count=*/3);
+}
+
+}  // namespace
+}  // namespace vdarray
