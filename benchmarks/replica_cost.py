@@ -35,7 +35,7 @@ def measure_replica(request: Request) -> Iterator[Result]:
     array.run_cli("cluster", "stop-node", REPLICA_STORE)
     baseline = session.run_phase(request.make_options())
     array.run_cli("cluster", "start-node", REPLICA_STORE)
-    array.wait_for_status(lambda status: status["replica"]["lag_seconds"] == 0)
+    array.wait_for_status(lambda status: float(status["replica"]["lag_seconds"]) == 0)
     figures = {
         "max_lag_s": round(max(lags), 1),
         "replica_mb": round(counters["replica_uploaded_bytes_total"] / 1e6),

@@ -35,7 +35,6 @@ enum class MessageType : uint16_t {
     kReadStrip = 49,
     kReportStrip = 50,
     kDeleteStrips = 51,
-    kVerifyObject = 52,
     kConfirmReplies = 53,
     kStoreStrip = 54,
     kUploadStrip = 55,
