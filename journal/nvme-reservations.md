@@ -20,6 +20,13 @@ Otherwise a piece costs one hash look-up. That CPU cost was not measured.
 makes a later command look the same, so Do Not Retry would give a legitimate write an I/O error.
 
 **Cost of a command.** It rewrites the whole catalog, so its latency grows with the catalog. Concurrent commands share a commit.
+On a `dev` array on 4 CPUs of a machine with a load of 70, 40 preemptions through alternating controllers took:
+
+| Volumes | Median (ms) | Maximum (ms) |
+|---|---|---|
+| 2 | 1.2 | 5.1 |
+| 400 | 3.0 | 9.5 |
+| 4,000 | 23.9 | 38.5 |
 
 **Wrong first attempt.** Reads were aborted too. A preempted host that may still read then got an abort from a worker that was one update behind, in the first
 run of `test_reservations.py`. Only writes are aborted now.

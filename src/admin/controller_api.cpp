@@ -15,6 +15,7 @@
 #include "admin/forced_takeover.h"
 #include "admin/health.h"
 #include "admin/holds.h"
+#include "admin/host_secret_api.h"
 #include "admin/label_api.h"
 #include "admin/maintenance_api.h"
 #include "admin/node_routes.h"
@@ -413,6 +414,7 @@ void add_controller_routes(HttpServer& server, const Config& config, ControllerI
     add_volume_routes(server, config, controller);
     add_volume_group_routes(server, controller);
     add_snapshot_routes(server, controller);
+    add_host_secret_routes(server, controller);
     add_reservation_routes(server, controller);
     add_token_routes(server, controller);
     add_maintenance_routes(server, controller);

@@ -288,14 +288,18 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
     for (const VolumeId id : host.granted_volumes) {
         if (const Volume* volume = catalog.find_namespace(id)) volume_names.push_back(volume->name);
     }
+    Json secret_ids = Json::array();
+    for (const auto& [id, secret] : host.secrets) secret_ids.push_back(id);
     return {{"name", name},
             {"nqn", host.nqn},
             {"addresses", host.addresses},
             {"multi_conn", host.allows_multi_conn},
+            {"secret_ids", secret_ids},
             {"labels", host.labels},
             {"volumes", volume_names},
             {"deleted_volumes", deleted_names},
-            {"connect_commands", host.nqn.empty() ? Json::array() : Json(make_connect_commands(config, host.nqn))}};
+            {"connect_commands",
+             host.nqn.empty() ? Json::array() : Json(make_connect_commands(config, host.nqn, !host.secrets.empty()))}};
 }
 
 bool is_volume_attached(const ArrayStatus& status, VolumeId volume) {

@@ -8,6 +8,7 @@
 #include "encryption/key_file.h"
 #include "io/socket.h"
 #include "s3/credentials.h"
+#include "tls/tls_context.h"
 
 namespace vdarray {
 namespace {
@@ -89,6 +90,17 @@ Status check_admin_certificate(Config::Admin admin, const std::filesystem::path&
     return check_tls_files(admin);
 }
 
+// The files are absent on drives.
+Status check_nbd_tls_files(Config::Nbd settings, const std::filesystem::path& directory) {
+    bool has_any_file = false;
+    for (std::string* name : {&settings.tls_certificate_file, &settings.tls_key_file, &settings.tls_client_ca_file}) {
+        if (name->empty()) continue;
+        *name = directory / *name;
+        has_any_file |= !absl::IsNotFound(read_text_file(*name).status());
+    }
+    return has_any_file ? load_client_port_context(settings).status() : Status();
+}
+
 Status check_config_file(const std::filesystem::path& path) {
     const Result<Config> config = load_config_file(path);
     RETURN_IF_ERROR(config.status());
@@ -100,6 +112,7 @@ Status check_config_file(const std::filesystem::path& path) {
     RETURN_IF_ERROR(check_hosts_are_reachable(*config));
     const Result<std::string> key_description = describe_key_file(*config, path.parent_path());
     RETURN_IF_ERROR(key_description.status());
+    RETURN_IF_ERROR(check_nbd_tls_files(config->nbd, path.parent_path()));
     fmt::print("{}\n# {}\n", format_config(*config), *key_description);
     if (!*has_files) fmt::print("\n# Not checked: the secret and credentials files, of which none exists here.\n");
     return {};

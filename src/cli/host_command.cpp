@@ -1,4 +1,5 @@
 #include "cli/api_command.h"
+#include "cli/host_secret_commands.h"
 #include "cli/label_options.h"
 #include "cli/output.h"
 
@@ -9,13 +10,14 @@ constexpr const char* kMultiConnDescription =
     "Let several NBD connections write to a volume. A delayed write can then overwrite newer data";
 
 void print_hosts(const Json& hosts) {
-    Table table = {{"NAME", "NQN", "ADDRESSES", "MULTI-CONN", "VOLUMES"}};
+    Table table = {{"NAME", "NQN", "ADDRESSES", "MULTI-CONN", "SECRETS", "VOLUMES"}};
     for (const Json& host : hosts) {
         Json volumes = host.at("volumes");
         for (const Json& name : host.value("deleted_volumes", Json::array()))
             volumes.push_back(format_cell(name) + " (deleted)");
         table.push_back({host.at("name"), format_cell(host.at("nqn")), format_cell(host.at("addresses")),
-                         host.at("multi_conn") == true ? "yes" : "no", format_cell(volumes)});
+                         host.at("multi_conn") == true ? "yes" : "no",
+                         format_cell(host.value("secret_ids", Json::array())), format_cell(volumes)});
     }
     print_table(table);
 }
@@ -143,6 +145,7 @@ void add_host_command(CLI::App& app) {
     add_grant_command(parent, "revoke", "Withdraw a host's access to volumes");
     add_set_command(parent);
     add_removal_command(parent);
+    add_host_secret_commands(parent);
     add_session_commands(parent);
     add_connect_command(parent);
 }

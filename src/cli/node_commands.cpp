@@ -87,6 +87,8 @@ Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
     }
     const Runtime control = process.add_control_thread().runtime;
     const auto read_keys = [settings = config.encryption] { return reload_keys(settings); };
+    const Result<FrontendFactory> nbd_frontend = load_nbd_frontend(config.nbd);
+    if (!nbd_frontend.ok()) exit_with_error(nbd_frontend.status());
     const auto node = make_controller_node({.config = config,
                                             .index = index,
                                             .control = control,
@@ -94,7 +96,7 @@ Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
                                             .append_threads = append_threads,
                                             .background_threads = background_threads,
                                             .bulk_read_threads = bulk_read_threads,
-                                            .frontends = {make_nbd_frontend, make_nvme_frontend},
+                                            .frontends = {*nbd_frontend, make_nvme_frontend},
                                             .on_fatal_error = exit_with_error,
                                             .read_key_file = read_keys});
     BlockingController controller(*node, index, control.executor);

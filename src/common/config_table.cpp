@@ -98,6 +98,13 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "PEM certificate chain of the admin port. Empty: plain HTTP."),
         bind_text("admin.tls_key_file", config.admin.tls_key_file, "PEM private key of that certificate."),
 
+        bind_text("nbd.tls_certificate_file", config.nbd.tls_certificate_file,
+                  "PEM certificate chain of the NBD port. Empty: TLS only with the pre-shared keys of hosts."),
+        bind_text("nbd.tls_key_file", config.nbd.tls_key_file, "PEM private key of that certificate."),
+        bind_text("nbd.tls_client_ca_file", config.nbd.tls_client_ca_file,
+                  "PEM authorities. If set, an NBD client needs a certificate from one of them, or a pre-shared key."),
+        bind_flag("nbd.require_tls", config.nbd.require_tls, "Refuse every NBD client that does not use TLS."),
+
         bind_text(
             "encryption.key_file", config.encryption.key_file,
             "File with the key that protects volume data, on the controllers only. Setting it turns encryption on."),

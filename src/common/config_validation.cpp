@@ -143,6 +143,11 @@ Status validate_config(const Config& config) {
                             "encryption.key_file and encryption.key_command are both set; remove one"));
     RETURN_IF_ERROR(require(config.admin.tls_certificate_file.empty() == config.admin.tls_key_file.empty(),
                             "set both admin.tls_certificate_file and admin.tls_key_file, or neither"));
+    RETURN_IF_ERROR(require(config.nbd.tls_certificate_file.empty() == config.nbd.tls_key_file.empty(),
+                            "set both nbd.tls_certificate_file and nbd.tls_key_file, or neither"));
+    RETURN_IF_ERROR(
+        require(config.nbd.tls_client_ca_file.empty() || (config.nbd.require_tls && !config.nbd.tls_key_file.empty()),
+                "nbd.tls_client_ca_file needs nbd.tls_certificate_file and nbd.require_tls = true"));
     RETURN_IF_ERROR(require(config.array.failure_timeout >= 2 * config.array.heartbeat_interval,
                             "array.failure_timeout {} must be at least twice array.heartbeat_interval {}",
                             format_duration(config.array.failure_timeout),

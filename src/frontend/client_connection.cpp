@@ -6,6 +6,7 @@
 #include "frontend/connection_pool.h"
 #include "io/async.h"
 #include "io/write_tracer.h"
+#include "tls/tls_server_connection.h"
 
 namespace vdarray {
 namespace {
@@ -361,6 +362,12 @@ Task<> ClientConnection::transfer_stream(ConnectionPool& target, ConnectionFacto
     co_await sleep_for(0ns);
     std::unique_ptr<DetachedConnection> detached = co_await detachment;
     if (detached && stream_) {
+        if (auto* tls = dynamic_cast<TlsServerConnection*>(stream_.get())) {
+            factory = [state = tls->take_state(), factory = std::move(factory)](ConnectionContext context) mutable {
+                context.stream = std::make_unique<TlsServerConnection>(std::move(state), std::move(context.stream));
+                return factory(std::move(context));
+            };
+        }
         pool_.send_connection(target, {id_, std::move(detached), std::move(unread_input_), std::move(factory)});
     }
     close();

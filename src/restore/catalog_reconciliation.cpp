@@ -101,6 +101,13 @@ void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog) {
     });
 }
 
+void update_host_secrets(Catalog& catalog, const Catalog& newest_catalog) {
+    if (newest_catalog.version <= catalog.version) return;
+    for (auto& [name, host] : catalog.hosts) {
+        if (newest_catalog.hosts.contains(name)) host.secrets = newest_catalog.hosts.at(name).secrets;
+    }
+}
+
 Status load_data_keys(RestorePoint& point, const ArraySummary& array, const KeyList& keys) {
     EncryptionState& state = point.catalog.encryption;
     PlaintextStage stage = state.plaintext_stage;

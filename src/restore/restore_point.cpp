@@ -182,7 +182,10 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         CO_RETURN_IF_ERROR(point.status());
         point->bucket = array.bucket;
         CO_RETURN_IF_ERROR(load_data_keys(*point, array, config.encryption.keys));
-        for (const Catalog& later : array.selected.later_catalogs) remove_revoked_tokens(point->catalog, later);
+        for (const Catalog& later : array.selected.later_catalogs) {
+            remove_revoked_tokens(point->catalog, later);
+            update_host_secrets(point->catalog, later);
+        }
         SegmentDamage damage;
         auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments, damage});
         CO_RETURN_IF_ERROR(shards.status());

@@ -6,83 +6,30 @@
 #include <array>
 
 #include "common/assert.h"
-#include "io/output_queue.h"
+#include "tls/tls_stream.h"
 
 namespace vdarray {
 namespace {
 
-constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kReceiveSize = 256 * kKiB;
 
-class TlsConnection final : public Connection, private ConnectionHandler {
+// After a pause, the records that were already received are still delivered.
+class TlsConnection final : public TlsStream {
 public:
     // Takes ownership of `session`.
     TlsConnection(SSL* session, std::unique_ptr<Connection> transport)
-        : transport_(std::move(transport)), session_(session, SSL_free) {
-        static BIO_METHOD* const method = make_transport_method();
-        BIO* stream = BIO_new(method);
-        BIO_set_data(stream, this);
-        SSL_set_bio(session, stream, stream);
-    }
+        : TlsStream({session, SSL_free}, std::move(transport)) {}
 
     void start(ConnectionHandler& handler) override {
         handler_ = &handler;
         transport_->start(*this);
         SSL_do_handshake(session_.get());
     }
-    void send_copy(ByteSpan bytes) override { send_buffer(Buffer::copy_from(bytes)); }
-    void send_buffer(Buffer buffer) override {
-        if (is_closing_) return;
-        plaintext_.append_buffer(std::move(buffer));
-        encrypt_output();
-    }
-    size_t get_queued_bytes() const override { return plaintext_.get_size() + transport_->get_queued_bytes(); }
-    uint64_t count_transferred_bytes() const override { return transport_->count_transferred_bytes(); }
-    // Records that were already received are still delivered.
-    void set_receive_paused(bool is_paused) override { transport_->set_receive_paused(is_paused); }
-    void enable_output_gate() override { transport_->enable_output_gate(); }
-    void close_after_send() override {
-        is_closing_ = true;
-        encrypt_output();
-    }
     Future<std::unique_ptr<DetachedConnection>> detach() override {
         return make_ready_future(std::unique_ptr<DetachedConnection>());
     }
-    Address get_local_address() const override { return transport_->get_local_address(); }
-    Address get_peer_address() const override { return transport_->get_peer_address(); }
 
 private:
-    static BIO_METHOD* make_transport_method() {
-        BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "transport");
-        BIO_meth_set_read(method, [](BIO* stream, char* destination, int capacity) {
-            size_t size = 0;
-            fill_from_stream(static_cast<TlsConnection*>(BIO_get_data(stream))->ciphertext_,
-                             MutableByteSpan(reinterpret_cast<uint8_t*>(destination), capacity), size);
-            size > 0 ? BIO_clear_retry_flags(stream) : BIO_set_retry_read(stream);
-            return size > 0 ? static_cast<int>(size) : -1;
-        });
-        BIO_meth_set_write(method, [](BIO* stream, const char* bytes, int size) {
-            Connection& transport = *static_cast<TlsConnection*>(BIO_get_data(stream))->transport_;
-            transport.send_copy(ByteSpan(reinterpret_cast<const uint8_t*>(bytes), size));
-            return size;
-        });
-        BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return long{command == BIO_CTRL_FLUSH}; });
-        return method;
-    }
-
-    // Encrypts only as much as makes the transport call on_drain. That bounds the duration of one call, and the
-    // ciphertext is still in the CPU's cache when the kernel copies it.
-    void encrypt_output() {
-        while (plaintext_.get_size() > 0 && transport_->get_queued_bytes() <= kDrainThreshold &&
-               SSL_is_init_finished(session_.get()) == 1) {
-            plaintext_.gather(vectors_, kRecordSize);
-            const int size = SSL_write(session_.get(), vectors_[0].iov_base, static_cast<int>(vectors_[0].iov_len));
-            if (size <= 0) return transport_->close_after_send();
-            plaintext_.consume(size);
-        }
-        if (is_closing_ && plaintext_.get_size() == 0) transport_->close_after_send();
-    }
-
     // An idle connection holds no buffer.
     Buffer get_receive_buffer() override {
         return handler_ == nullptr || handler_->get_receive_buffer().empty() ? Buffer()
@@ -115,24 +62,6 @@ private:
         }
         on_close(reason);
     }
-
-    void on_close(const Status& reason) override {
-        if (handler_ != nullptr) std::exchange(handler_, nullptr)->on_close(reason);
-    }
-
-    void on_drain() override {
-        if (handler_ == nullptr) return;
-        encrypt_output();
-        if (get_queued_bytes() <= kDrainThreshold) handler_->on_drain();
-    }
-
-    const std::unique_ptr<Connection> transport_;
-    const std::shared_ptr<SSL> session_;
-    ConnectionHandler* handler_ = nullptr;  // Null after on_close.
-    ByteSpan ciphertext_;                   // The input that OpenSSL has not read yet.
-    OutputQueue plaintext_;
-    std::vector<iovec> vectors_;
-    bool is_closing_ = false;
 };
 
 }  // namespace

@@ -45,6 +45,22 @@ Result<TlsContext> load_tls_server_context(const std::string& certificate_path, 
     return context;
 }
 
+Result<TlsContext> load_client_port_context(const Config::Nbd& settings) {
+    Result<TlsContext> context = settings.tls_certificate_file.empty()
+                                     ? make_context()
+                                     : load_tls_server_context(settings.tls_certificate_file, settings.tls_key_file);
+    RETURN_IF_ERROR(context.status());
+    // A resumed session would skip the client's authentication.
+    SSL_CTX_set_session_cache_mode(context->get(), SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_options(context->get(), SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
+    SSL_CTX_set_num_tickets(context->get(), 0);
+    if (settings.tls_client_ca_file.empty()) return context;
+    SSL_CTX_set_verify(context->get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    SSL_CTX_set_session_id_context(context->get(), reinterpret_cast<const uint8_t*>("nbd"), 3);
+    if (SSL_CTX_load_verify_file(context->get(), settings.tls_client_ca_file.c_str()) == 1) return context;
+    return make_tls_error(StatusCode::kInvalidArgument, "load nbd.tls_client_ca_file " + settings.tls_client_ca_file);
+}
+
 Status make_tls_error(StatusCode code, std::string_view action) {
     std::array<char, 256> reason{};
     ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());

@@ -15,6 +15,7 @@ PROPERTY_SET, CONNECT = 0, 1
 CONFIGURATION_PROPERTY = 0x14
 LAST_PDU_FLAG = 0x04
 LBA_SIZE = 512
+NEEDS_AUTHENTICATION = 1 << 17
 
 
 def encode_command(opcode, namespace_id=0, dwords=(0, 0, 0), data=b"", transfer_size=0):
@@ -65,17 +66,21 @@ class Association:
     """An admin queue and its I/O queues. It sends no keep-alive commands."""
 
     def __init__(self, port, subsystem_nqn, host_nqn, keep_alive_ms=0, requested_queue_count=1, host_address=None,
-                 host_id=bytes(16)):
+                 host_id=bytes(16), authenticate=None):
+        """authenticate(queue, subsystem_nqn, host_nqn) is called for each queue whose Connect asks for it."""
+        self._authenticate = authenticate
+        self.authenticated_queue_count = 0
         self._port = port
         self._host_id = host_id
         self._source_address = (host_address, 0) if host_address else None
         self._nqns = (subsystem_nqn.encode(), host_nqn.encode())
-        self.admin_queue, controller_id = self._connect_queue(0, 0xFFFF, keep_alive_ms)
+        self.admin_queue, self.controller_id = self._connect_queue(0, 0xFFFF, keep_alive_ms)
         self.admin_queue.sendall(encode_command(FABRICS, PROPERTY_SET, (0, CONFIGURATION_PROPERTY, 1)))
         receive_result(self.admin_queue)
         requested = (requested_queue_count - 1) * 0x10001
         _, granted, _ = self.execute_admin_command(SET_FEATURES, (QUEUE_COUNT, requested, 0))
-        self.io_queues = [self._connect_queue(index + 1, controller_id)[0] for index in range((granted & 0xFFFF) + 1)]
+        self.io_queues = [self._connect_queue(index + 1, self.controller_id)[0]
+                          for index in range((granted & 0xFFFF) + 1)]
         self.io_queue = self.io_queues[0]
         self.send_event_request()
 
@@ -132,6 +137,14 @@ class Association:
         return readable[0]
 
     def _connect_queue(self, queue_id, controller_id, keep_alive_ms=0):
+        connection, result = self.open_queue(queue_id, controller_id, keep_alive_ms)
+        if result & NEEDS_AUTHENTICATION:
+            self._authenticate(connection, *self._nqns)
+            self.authenticated_queue_count += 1
+        return connection, result & 0xFFFF
+
+    def open_queue(self, queue_id, controller_id, keep_alive_ms=0):
+        """Returns the connection and the result of Connect."""
         connection = socket.create_connection(("127.0.0.1", self._port), TIMEOUT_SECONDS, self._source_address)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.sendall(struct.pack("<BBBBI120x", INITIALIZE_REQUEST, 0, 128, 0, 128))

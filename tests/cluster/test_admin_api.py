@@ -91,6 +91,8 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
             cluster.create_volumes("locked")
             cluster.run_cli("snapshot", "create", "locked", "locked")
             path = path.replace("example", "locked")
+        if operation["operationId"] == "removeHostSecret":
+            body = {"id": cluster.run_json("host", "add-secret", "example")["id"]}
         if operation["operationId"] == "getVerification":
             verification = json.loads(send_request(cluster, "POST", "/v1/verifications", {}, node)[1])
             path = path.replace("example", verification["id"])

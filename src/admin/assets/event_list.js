@@ -3,7 +3,7 @@ import { makeElement, renderChildren } from "./elements.js";
 import { formatCount, formatDateTime } from "./format.js";
 
 function makeEvent({ time, kind, user, address, description, result, count }) {
-  const source = address === null ? "" : `${user ?? "no valid token"} from ${address}: `;
+  const source = address === null ? "" : `${user ?? "unauthenticated"} from ${address}: `;
   const outcome = (result === null ? "" : ` → ${result}`) + (count > 1 ? ` (${formatCount(count)} times)` : "");
   return makeElement(
     "div",

@@ -566,6 +566,44 @@ paths:
                         name: {type: string}
                         details: {type: string, description: For people.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{name}/add-secret:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: generateHostSecret
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Add one of up to two secrets. New connections of the host must then authenticate.
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200":
+          description: The keys of the secret, which no other reply has.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  id: {type: integer}
+                  dhchap_secret: {type: string}
+                  dhchap_ctrl_secret: {type: string}
+                  nbd_user: {type: string}
+                  nbd_key: {type: string, description: "A pre-shared key for TLS 1.3, in hexadecimal."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{name}/remove-secret:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: removeHostSecret
+      parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
+      summary: Remove a secret. If another remains, the connections that used this one are closed.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: {type: integer}
+                disable_authentication: {type: boolean, description: Allow the removal of the last secret.}
+      responses: *empty_responses
   /v1/nbd-sessions:
     get:
       operationId: listNbdSessions
@@ -1156,6 +1194,7 @@ components:
         nqn: {type: string}
         addresses: {type: array, items: {type: string}}
         multi_conn: {$ref: "#/components/schemas/MultiConn"}
+        secret_ids: {type: array, items: {type: integer}, description: "If it has one, the host must authenticate."}
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
         labels: {$ref: "#/components/schemas/Labels"}
         deleted_volumes: {type: array, items: {type: string}, description: An undelete restores these grants.}

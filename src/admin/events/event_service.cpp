@@ -59,6 +59,10 @@ EventService::EventService(const Config& config, ControllerIndex index, Blocking
     controller.get_node().get_event_exchange().set_event_source([this] { return recorder_.list_pending_events(); });
     controller.get_node().get_traffic().set_attachment_observer(
         std::bind_front(&AttachmentReporter::add_attachment, &attachments_));
+    controller.get_node().get_traffic().set_refusal_observer([this](const HostRefusal& refusal) {
+        const AuditedRequest request{.address = refusal.address, .description = refusal.description};
+        tasks_.spawn(recorder_.record_refusal(make_refusal_event(request, absl::UnauthenticatedError(refusal.reason))));
+    });
     tasks_.spawn(run_detection());
 }
 

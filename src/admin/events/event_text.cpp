@@ -57,7 +57,7 @@ ArrayEvent make_refusal_event(const AuditedRequest& request, const Status& reaso
 
 void log_event(const ArrayEvent& event) {
     if (event.address.empty()) return spdlog::info("event: {}", event.description);
-    spdlog::info("admin API: {} from {}: {}: {}", event.user.empty() ? "no valid token" : event.user, event.address,
+    spdlog::info("audit: {} from {}: {}: {}", event.user.empty() ? "unauthenticated" : event.user, event.address,
                  event.description, event.result.empty() ? "started" : event.result);
 }
 

@@ -68,6 +68,7 @@ Task<> TrafficCollector::sample_workers(bool should_count_throttled) {
     for (size_t index = 0; index < samples.size(); ++index) {
         aggregator_.add_sample(index, samples[index]);
         if (attachment_observer_) std::ranges::for_each(samples[index].batch.attachments, attachment_observer_);
+        if (refusal_observer_) std::ranges::for_each(samples[index].batch.refusals, refusal_observer_);
         spare_batches_[index] = std::move(samples[index].batch);
     }
 }

@@ -27,6 +27,8 @@ public:
     TrafficHistory& get_history() { return history_; }
     using AttachmentObserver = std::function<void(const NewAttachment&)>;
     void set_attachment_observer(AttachmentObserver observer) { attachment_observer_ = std::move(observer); }
+    using RefusalObserver = std::function<void(const HostRefusal&)>;
+    void set_refusal_observer(RefusalObserver observer) { refusal_observer_ = std::move(observer); }
 
     // The other controller's requests.
     Task<Result<VolumeReport>> serve(GetVolumeReport request);
@@ -44,6 +46,7 @@ private:
     std::vector<TrafficBatch> spare_batches_;  // By worker.
     TrafficHistory history_;
     AttachmentObserver attachment_observer_;
+    RefusalObserver refusal_observer_;
     TaskScope tasks_;
 };
 

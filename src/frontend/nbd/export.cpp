@@ -6,7 +6,7 @@
 #include <charconv>
 
 #include "catalog/nbd_sessions.h"
-#include "frontend/client_connection.h"
+#include "frontend/host_authentication.h"
 
 namespace vdarray::nbd {
 namespace {
@@ -85,6 +85,9 @@ Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& na
 bool is_host_exclusive(const HostAccess& access) { return access.host != nullptr && !access.host->allows_multi_conn; }
 
 Status check_export(const Catalog& catalog, const Export& target) {
+    const HostAccess access = catalog.resolve_host_access(target.host);
+    if (is_secret_removed(access, target.secret_id))
+        return make_error(StatusCode::kFailedPrecondition, "secret {} of its host was removed", target.secret_id);
     if (!target.dataset.is_head()) {
         const std::optional<Volume> snapshot = catalog.find_snapshot(target.dataset);
         if (snapshot && is_visible_since(catalog, *snapshot, target.host, target.catalog_version)) return {};
@@ -92,7 +95,6 @@ Status check_export(const Catalog& catalog, const Export& target) {
                           target.dataset.generation);
     }
     const Volume* volume = catalog.find_volume(target.volume);
-    const HostAccess access = catalog.resolve_host_access(target.host);
     if (volume == nullptr || !access.is_volume_visible_since(target.volume, target.catalog_version)) {
         return make_error(StatusCode::kNotFound, "volume {} was deleted, or its grant was revoked", target.volume);
     }

@@ -1,6 +1,7 @@
 #include "frontend/nbd/negotiation.h"
 
 #include "catalog/nbd_sessions.h"
+#include "frontend/host_authentication.h"
 #include "frontend/nbd/meta_contexts.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/transmission.h"
@@ -46,11 +47,14 @@ ExportDescription describe_export(const Export& target) {
 
 class Negotiation final : public ClientConnection {
 public:
-    Negotiation(ConnectionContext context, PooledFrontend& frontend, ConnectionRecorder& recorder)
+    // `tls` is the stream of `context`, if NBD_OPT_STARTTLS has replaced it. The earlier options are then forgotten.
+    Negotiation(ConnectionContext context, NegotiationServices services, const TlsServerConnection* tls = nullptr,
+                ClientFlags client_flags = {})
         : ClientConnection(std::move(context)),
-          frontend_(frontend),
-          recorder_(recorder),
-          host_{get_peer_address().host} {}
+          services_(services),
+          tls_(tls),
+          host_{get_peer_address().host},
+          client_flags_(client_flags) {}
 
 private:
     enum class Input { kClientFlags, kOptionHeader, kOptionData };
@@ -59,6 +63,7 @@ private:
 
     void on_start() override {
         restart_timeout();
+        if (tls_ != nullptr) return expect_option();
         send_object(ServerGreeting{});
         expect_object(client_flags_);
     }
@@ -105,7 +110,13 @@ private:
             co_return send_error(OptionReply::kErrorTooBig,
                                  fmt::format("options are at most {} bytes", kMaxOptionSize));
         }
+        if (services_.tls_policy.is_tls_required() && tls_ == nullptr && header_.option != Option::kStartTls &&
+            header_.option != Option::kAbort)
+            co_return refuse_option(
+                absl::UnauthenticatedError("nbd.require_tls is set, and the client does not use TLS"));
         switch (Option{header_.option}) {
+            case Option::kStartTls:
+                co_return co_await handle_start_tls();
             case Option::kExportName:
                 co_return co_await handle_export_name();
             case Option::kAbort:
@@ -127,10 +138,51 @@ private:
         send_error(OptionReply::kErrorUnsupported, "unsupported option");
     }
 
+    Task<> handle_start_tls() {
+        if (!data_.empty()) co_return send_malformed_error();
+        if (tls_ != nullptr) co_return send_error(OptionReply::kErrorInvalid, "TLS has already started");
+        const CatalogSnapshot catalog = co_await wait_for_catalog();
+        if (!services_.tls_policy.is_tls_offered(*catalog, host_)) {
+            co_return send_error(OptionReply::kErrorPolicy,
+                                 "TLS needs nbd.tls_certificate_file, or `vdarray host add-secret`");
+        }
+        // Such plaintext would be taken for input of the TLS session.
+        if (!get_unread_input().empty()) co_return close_with_reason("data followed NBD_OPT_STARTTLS before its reply");
+        send_reply(OptionReply::kAck);
+        move_to(get_pool(),
+                [services = services_, catalog, host = host_, flags = client_flags_](ConnectionContext context) {
+                    const auto on_failure = [&pool = context.pool, host](const Status& error) {
+                        audit_host_refusal(pool, host, get_message(error));
+                    };
+                    auto stream = services.tls_policy.accept_tls(std::move(context.stream), catalog, host, on_failure);
+                    const TlsServerConnection* tls = stream.get();
+                    context.stream = std::move(stream);
+                    return std::make_unique<Negotiation>(std::move(context), services, tls, flags);
+                });
+    }
+
+    // `tls_` is destroyed when the connection closes.
+    Result<HostSecretId> check_authentication(const Catalog& catalog) const {
+        return authenticate_client(catalog.resolve_host_access(host_),
+                                   tls_ != nullptr && is_open() ? tls_->get_key_identity() : "");
+    }
+
+    void refuse_option(const Status& error) {
+        if (!is_open()) return;
+        OptionReply reply = OptionReply::kErrorUnknownExport;
+        if (absl::IsFailedPrecondition(error) || absl::IsResourceExhausted(error)) reply = OptionReply::kErrorPolicy;
+        if (absl::IsUnauthenticated(error)) {
+            audit_host_refusal(get_pool(), host_, get_message(error));
+            reply = tls_ == nullptr ? OptionReply::kErrorTlsRequired : OptionReply::kErrorPolicy;
+        }
+        // That option has no error reply.
+        header_.option == Option::kExportName ? close_with_reason(get_message(error))
+                                              : send_error(reply, get_message(error));
+    }
+
     Task<> handle_export_name() {
         const Result<Export> target = co_await resolve_export(get_bytes_as_text(data_), true);
-        // This option has no error reply.
-        if (!target.ok()) co_return close_with_reason(get_message(target.status()));
+        if (!target.ok()) co_return refuse_option(target.status());
         send_object(describe_export(*target));
         if ((client_flags_ & kHandshakeNoZeroes) == 0) send_object(std::array<uint8_t, kExportPaddingSize>{});
         start_transmission(*target);
@@ -139,6 +191,8 @@ private:
     Task<> handle_list() {
         if (!data_.empty()) co_return send_malformed_error();
         const CatalogSnapshot catalog = co_await wait_for_catalog();
+        if (const Status status = check_authentication(*catalog).status(); !status.ok())
+            co_return refuse_option(status);
         for (const Volume* volume : list_visible_volumes(*catalog, host_)) {
             send_numbered_name(OptionReply::kServer, volume->name.size(), volume->name);
         }
@@ -152,12 +206,7 @@ private:
         if (!reader.is_complete()) co_return send_malformed_error();
         const bool is_opening = header_.option == Option::kGo;
         const Result<Export> target = co_await resolve_export(name, is_opening);
-        if (!target.ok()) {
-            const bool is_refused =
-                absl::IsFailedPrecondition(target.status()) || absl::IsResourceExhausted(target.status());
-            co_return send_error(is_refused ? OptionReply::kErrorPolicy : OptionReply::kErrorUnknownExport,
-                                 get_message(target.status()));
-        }
+        if (!target.ok()) co_return refuse_option(target.status());
         const BlockSizeInfo sizes{.minimum = kSectorSize, .preferred = kBlockSize, .maximum = kMaxTransferSize};
         send_reply(OptionReply::kInfo, get_object_bytes(ExportInfo{.description = describe_export(*target)}));
         send_reply(OptionReply::kInfo, get_object_bytes(sizes));
@@ -185,7 +234,10 @@ private:
         }
         // Every export has the allocation context, so the usual request need not wait for a confirmed catalog.
         CatalogSnapshot catalog = get_service().get_cached_catalog();
-        if (queries != std::vector{kAllocationContext}) catalog = co_await wait_for_catalog();
+        if (queries != std::vector{kAllocationContext} || !check_authentication(*catalog).ok())
+            catalog = co_await wait_for_catalog();
+        if (const Status status = check_authentication(*catalog).status(); !status.ok())
+            co_return refuse_option(status);
         // The option that opens the export reports any error.
         const Result<ExportName> name = parse_export_name(text);
         const Result<Volume> volume = name.ok() ? find_exported_volume(*catalog, *name, host_) : name.status();
@@ -203,6 +255,8 @@ private:
         const Result<ExportName> name = parse_export_name(text);
         CO_RETURN_IF_ERROR(name.status());
         const CatalogSnapshot catalog = co_await wait_for_catalog();
+        const Result<HostSecretId> secret_id = check_authentication(*catalog);
+        CO_RETURN_IF_ERROR(secret_id.status());
         const HostAccess access = catalog->resolve_host_access(host_);
         const HostIdentity host{.address = host_.address, .name_hint = std::string(access.host_name)};
         const Result<Volume> volume = find_exported_volume(*catalog, *name, host);
@@ -214,6 +268,7 @@ private:
                       .size_bytes = volume->size_bytes,
                       .catalog_version = catalog->version,
                       .host = host,
+                      .secret_id = *secret_id,
                       .client = volume->is_snapshot() ? std::nullopt : name->client,
                       .has_structured_replies = has_structured_replies_,
                       .session_key = make_session_key(name->volume_name, name->volume_id)};
@@ -223,13 +278,13 @@ private:
                                        .previous_association = get_writer_association(*access.host, volume->id)};
         }
         CO_RETURN_IF_ERROR(check_new_connection(*catalog, target));
-        if (is_opening) CO_RETURN_IF_ERROR(co_await recorder_.record_connection(catalog, target));
+        if (is_opening) CO_RETURN_IF_ERROR(co_await services_.recorder.record_connection(catalog, target));
         co_return target;
     }
 
     void start_transmission(const Export& target) {
-        move_to(frontend_.get_pool(get_service().get_home_worker(target.shard)),
-                [&frontend = frontend_, target](ConnectionContext context) {
+        move_to(services_.frontend.get_pool(get_service().get_home_worker(target.shard)),
+                [&frontend = services_.frontend, target](ConnectionContext context) {
                     return make_transmission(std::move(context), frontend, target);
                 });
     }
@@ -247,8 +302,8 @@ private:
         send_error(OptionReply::kErrorInvalid, "the option's length does not match its fields");
     }
 
-    PooledFrontend& frontend_;
-    ConnectionRecorder& recorder_;
+    const NegotiationServices services_;
+    const TlsServerConnection* const tls_;
     const HostIdentity host_;
     Input input_ = Input::kClientFlags;
     std::pair<bool, VolumeId> last_described_key_;  // Snapshots are listed after volumes.
@@ -262,9 +317,8 @@ private:
 
 }  // namespace
 
-std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend,
-                                                   ConnectionRecorder& recorder) {
-    return std::make_unique<Negotiation>(std::move(context), frontend, recorder);
+std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, NegotiationServices services) {
+    return std::make_unique<Negotiation>(std::move(context), services);
 }
 
 }  // namespace vdarray::nbd

@@ -26,6 +26,7 @@ enum class Option : uint32_t {
     kExportName = 1,
     kAbort = 2,
     kList = 3,
+    kStartTls = 5,
     kInfo = 6,  // Data: 32-bit name length, name, 16-bit count, that many InfoType values.
     kGo = 7,    // As kInfo.
     kStructuredReply = 8,
@@ -49,6 +50,7 @@ enum class OptionReply : uint32_t {
     kErrorUnsupported = kOptionReplyErrorBit | 1,
     kErrorPolicy = kOptionReplyErrorBit | 2,
     kErrorInvalid = kOptionReplyErrorBit | 3,
+    kErrorTlsRequired = kOptionReplyErrorBit | 5,
     kErrorUnknownExport = kOptionReplyErrorBit | 6,
     kErrorTooBig = kOptionReplyErrorBit | 9,
 };

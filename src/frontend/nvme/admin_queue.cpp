@@ -1,5 +1,6 @@
 #include "frontend/nvme/admin_queue.h"
 
+#include "frontend/host_authentication.h"
 #include "io/async.h"
 
 namespace vdarray::nvme {
@@ -45,18 +46,25 @@ bool reads_namespaces(const Command& command) {
 }  // namespace
 
 AdminQueue::AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQueueOptions options)
-    : CommandQueue(std::move(context), options.settings),
+    : AuthenticatingQueue(std::move(context), options.settings),
       subsystem_(subsystem),
       host_(std::move(options.host)),
       host_id_(options.host_id),
       is_discovery_(options.is_discovery),
       keep_alive_timeout_(options.keep_alive_timeout),
+      key_{options.controller_id},
+      secret_id_(options.secret_id),
       catalog_(std::move(options.catalog)) {}
 
 void AdminQueue::on_start() {
-    key_.controller_id = subsystem_.register_admin_queue(*this);
+    if (key_.controller_id == 0) key_.controller_id = subsystem_.choose_controller_id();
+    if (!subsystem_.try_register_admin_queue(key_.controller_id, *this)) {
+        key_.controller_id = 0;
+        return close_with_reason("another host took its controller id while it authenticated");
+    }
     add_initial_namespaces();
     on_topology_change();
+    if (!is_open()) return;
     changed_namespaces_.clear();
     pending_notices_ = 0;
     restart_keep_alive_timer();
@@ -152,6 +160,9 @@ void AdminQueue::execute_fabrics_command(CommandIndex index) {
             if (property != Property::kConfiguration) return complete_command(index, CommandStatus::kInvalidField);
             set_configuration(command.dword12);
             return complete_command(index, CommandStatus::kSuccess);
+        case FabricsType::kAuthenticationSend:
+        case FabricsType::kAuthenticationReceive:
+            return execute_authentication_command(index, subsystem_, host_);
         case FabricsType::kConnect:
             return complete_command(index, CommandStatus::kSequenceError);
     }
@@ -382,6 +393,8 @@ void AdminQueue::send_pending_notice() {
 void AdminQueue::on_topology_change() {
     const CatalogSnapshot& catalog = get_service().get_cached_catalog();
     if (catalog->version > catalog_->version) update_namespaces(catalog);
+    if (secret_id_ != 0 && is_secret_removed(resolve_access(), secret_id_))
+        return close_with_reason("its secret was removed");
     update_ana_states();
     send_pending_notice();
 }

@@ -1,7 +1,7 @@
 // An admin queue and the state of its association. It stays on the listening worker.
 #pragma once
 
-#include "frontend/nvme/command_queue.h"
+#include "frontend/nvme/authenticating_queue.h"
 #include "frontend/nvme/device_features.h"
 #include "frontend/nvme/pages.h"
 #include "frontend/nvme/subsystem.h"
@@ -15,10 +15,12 @@ struct AdminQueueOptions {
     Duration keep_alive_timeout{};  // 0: none.
     NvmeHostId host_id{};
     CatalogSnapshot catalog;
+    uint16_t controller_id = 0;  // Given only if Connect has been answered.
+    HostSecretId secret_id = 0;  // The one that the host has proved.
 };
 
 // Closing it ends the association and closes the I/O queues.
-class AdminQueue final : public CommandQueue {
+class AdminQueue final : public AuthenticatingQueue {
 public:
     AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQueueOptions options);
 
@@ -55,6 +57,9 @@ private:
     void on_closed() override;
     void on_topology_change() override;
     void execute_command(CommandIndex index) override;
+    void on_authentication_end(const Result<HostSecretId>& outcome) override {
+        secret_id_ = outcome.value_or(secret_id_);
+    }
 
     void execute_fabrics_command(CommandIndex index);
     std::optional<uint64_t> get_property(Property property) const;
@@ -88,6 +93,7 @@ private:
     const bool is_discovery_;
     Duration keep_alive_timeout_;
     AssociationKey key_;
+    HostSecretId secret_id_;
     uint32_t configuration_ = 0;
     DeviceFeatures device_features_;
     uint32_t io_queue_limit_ = kMaxIoQueueCount;

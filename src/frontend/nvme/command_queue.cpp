@@ -52,7 +52,7 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
         terminate(free_indexes_.empty() ? FatalError::kSequenceError : FatalError::kDataLimitExceeded);
         return {};
     }
-    queue_head_ = (queue_head_ + 1) % settings_.queue_size;
+    settings_.queue_head = (settings_.queue_head + 1) % settings_.queue_size;
     receiving_index_ = free_indexes_.back();
     free_indexes_.pop_back();
     is_receiving_capsule_ = true;
@@ -65,7 +65,7 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
         active.transfer_size = command.data.length;
     }
     if (settings_.queue_id != 0 && static_cast<IoOpcode>(command.opcode) != IoOpcode::kFlush &&
-        !is_reservation_command(command)) {
+        !is_reservation_command(command) && command.opcode != kFabricsOpcode) {
         const bool has_volume_data = static_cast<IoOpcode>(command.opcode) != IoOpcode::kDatasetManagement;
         active.measurement = start_measurement({get_account(command), has_volume_data ? active.transfer_size : 0});
     }
@@ -165,13 +165,14 @@ void CommandQueue::complete_with_data(CommandIndex index, std::span<const Buffer
 }
 
 void CommandQueue::complete_connect(CommandStatus status, uint64_t result) {
-    queue_head_ = 1;
-    send_completion(settings_.connect_command_id, status, result);
+    if (!settings_.is_connect_completed) send_completion(settings_.connect_command_id, status, result);
 }
+
+void CommandQueue::set_queue_settings(const QueueSettings& settings) { settings_ = settings; }
 
 void CommandQueue::send_completion(uint16_t command_id, CommandStatus status, uint64_t result) {
     const uint16_t status_field = static_cast<uint16_t>(status) << 1 | (is_retryable(status) ? 0 : kDoNotRetry);
-    send_response({result, queue_head_, settings_.queue_id, command_id, status_field});
+    send_response({result, settings_.queue_head, settings_.queue_id, command_id, status_field});
 }
 
 }  // namespace vdarray::nvme

@@ -18,6 +18,8 @@ struct QueueSettings {
     uint16_t queue_id = 0;
     uint16_t queue_size = 2;  // Before Connect, which is the only command then.
     uint16_t connect_command_id = 0;
+    bool is_connect_completed = false;  // Before the host authenticated.
+    uint16_t queue_head = 0;
 };
 
 // Receives commands and their data. Input is never paused, because the data that frees the budget can follow a command
@@ -50,6 +52,9 @@ protected:
     void discard_command(CommandIndex index);
     // Answers the Connect command that the connection received before it moved here.
     void complete_connect(CommandStatus status, uint64_t result);
+    // For a queue that answers Connect, and takes further commands, before it moves.
+    void set_queue_settings(const QueueSettings& settings);
+    const QueueSettings& get_queue_settings() const { return settings_; }
 
 private:
     struct ActiveCommand {
@@ -72,8 +77,7 @@ private:
     void finish_transfer(CommandIndex index);
     void send_completion(uint16_t command_id, CommandStatus status, uint64_t result);
 
-    const QueueSettings settings_;
-    uint16_t queue_head_ = 0;
+    QueueSettings settings_;
     std::deque<ActiveCommand> commands_;
     std::vector<CommandIndex> free_indexes_;
     // By account and Reservation::is_small_transfer.

@@ -1,5 +1,6 @@
 #include "frontend/nvme/handshake.h"
 
+#include "frontend/host_authentication.h"
 #include "frontend/nvme/admin_queue.h"
 #include "frontend/nvme/io_queue.h"
 #include "io/async.h"
@@ -11,10 +12,10 @@ constexpr Duration kMaxInitializationDelay = 8s;  // Linux waits for 10 s.
 
 std::string get_nqn_text(const NqnField& field) { return {field.begin(), std::ranges::find(field, '\0')}; }
 
-class Handshake final : public CommandQueue {
+class Handshake final : public AuthenticatingQueue {
 public:
     Handshake(ConnectionContext context, Subsystem& subsystem)
-        : CommandQueue(std::move(context), {}), subsystem_(subsystem) {}
+        : AuthenticatingQueue(std::move(context), {}), subsystem_(subsystem) {}
 
 private:
     void on_start() override {
@@ -29,7 +30,14 @@ private:
         resume_input();
     }
 
-    void on_reset() override { waiting_connect_ ? refuse_waiting_connect() : close(); }
+    void on_reset() override {
+        unauthenticated_queue_.reset();
+        waiting_connect_ ? refuse_waiting_connect() : close();
+    }
+
+    void on_closed() override {
+        if (unauthenticated_queue_) record_refusal(unauthenticated_queue_->host, "the host did not authenticate");
+    }
 
     // Linux ignores a reset while it connects, and waits 60 s for the completion.
     void refuse_waiting_connect() {
@@ -38,7 +46,10 @@ private:
     }
 
     void execute_command(CommandIndex index) override {
-        const CommandStatus status = connect_queue(index);
+        if (unauthenticated_queue_ && is_authentication_command(get_command(index)))
+            return execute_authentication_command(index, subsystem_, unauthenticated_queue_->host);
+        const CommandStatus status =
+            unauthenticated_queue_ ? CommandStatus::kAuthenticationRequired : connect_queue(index);
         if (status != CommandStatus::kSuccess) complete_command(index, status);
     }
 
@@ -62,8 +73,16 @@ private:
         if ((!is_discovery && subsystem_nqn != subsystem_.get_nqn()) || queue_size < 2 || queue_size > kMaxQueueSize) {
             return CommandStatus::kConnectInvalidParameters;
         }
-        const QueueSettings settings{get_transport_settings(), static_cast<uint16_t>(command.dword10 >> 16),
-                                     static_cast<uint16_t>(queue_size), command.command_id};
+        const QueueSettings settings{.transport = get_transport_settings(),
+                                     .queue_id = static_cast<uint16_t>(command.dword10 >> 16),
+                                     .queue_size = static_cast<uint16_t>(queue_size),
+                                     .connect_command_id = command.command_id,
+                                     .queue_head = 1};
+        if (settings.queue_id != 0 && subsystem_.find_admin_queue(data.controller_id) != nullptr &&
+            must_authenticate(host)) {
+            request_authentication(index, {.settings = settings, .host = host, .controller_id = data.controller_id});
+            return CommandStatus::kSuccess;
+        }
         if (settings.queue_id != 0) return connect_io_queue(settings, data.controller_id, host);
         if (data.controller_id != kDynamicControllerId) return CommandStatus::kConnectInvalidParameters;
         pause_input();
@@ -81,8 +100,40 @@ private:
             co_await await_with_timeout(wait_for_catalog(), deadline_ - get_pool().get_executor().get_time());
         if (!waiting_connect_) co_return;
         if (!catalog) co_return refuse_waiting_connect();
-        waiting_connect_.reset();
+        const CommandIndex index = *std::exchange(waiting_connect_, std::nullopt);
         options.catalog = *catalog;
+        if (options.is_discovery || !is_authentication_required((*catalog)->resolve_host_access(options.host)))
+            co_return move_to_admin_queue(options);
+        options.controller_id = subsystem_.choose_controller_id();
+        request_authentication(index, std::move(options));
+        resume_input();
+    }
+
+    // delay_initialization has brought the cached catalog up to date.
+    bool must_authenticate(const HostIdentity& host) const {
+        return is_authentication_required(get_service().get_cached_catalog()->resolve_host_access(host));
+    }
+
+    // The queue joins no association until then, so that an impostor cannot disturb the host.
+    void request_authentication(CommandIndex connect_index, AdminQueueOptions options) {
+        set_timeout(kHandshakeTimeout, "the host did not authenticate within the handshake timeout");
+        options.settings.is_connect_completed = true;
+        set_queue_settings(options.settings);
+        unauthenticated_queue_ = options;
+        complete_command(connect_index, CommandStatus::kSuccess, options.controller_id | kConnectNeedsAuthentication);
+    }
+
+    void on_authentication_end(const Result<HostSecretId>& outcome) override {
+        std::optional<AdminQueueOptions> options = std::exchange(unauthenticated_queue_, std::nullopt);
+        if (!options || !outcome.ok()) return close_after_send();
+        options->settings = get_queue_settings();
+        options->secret_id = *outcome;
+        if (options->settings.queue_id == 0) return move_to_admin_queue(*options);
+        if (connect_io_queue(options->settings, options->controller_id, options->host) != CommandStatus::kSuccess)
+            close_after_send();
+    }
+
+    void move_to_admin_queue(const AdminQueueOptions& options) {
         move_to(get_pool(), [&subsystem = subsystem_, options](ConnectionContext context) {
             return std::make_unique<AdminQueue>(std::move(context), subsystem, options);
         });
@@ -105,6 +156,8 @@ private:
     Subsystem& subsystem_;
     bool is_catalog_available_ = false;
     std::optional<CommandIndex> waiting_connect_;  // For the catalog.
+    // An I/O queue uses only the settings, the host and the controller id.
+    std::optional<AdminQueueOptions> unauthenticated_queue_;
     const Instant deadline_ = get_pool().get_executor().get_time() + kHandshakeTimeout;
 };
 

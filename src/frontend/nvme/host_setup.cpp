@@ -8,8 +8,9 @@ std::string get_subsystem_nqn(std::string_view array_name) {
     return fmt::format("nqn.2027-01.dev.vdarray:{}", array_name);
 }
 
-std::vector<std::string> make_connect_commands(const Config& config, std::string_view host_nqn) {
-    const std::string host_option = host_nqn.empty() ? "" : fmt::format(" --hostnqn={}", host_nqn);
+std::vector<std::string> make_connect_commands(const Config& config, std::string_view host_nqn, bool has_secret) {
+    std::string host_option = host_nqn.empty() ? "" : fmt::format(" --hostnqn={}", host_nqn);
+    if (has_secret) host_option += " --dhchap-secret=$DHCHAP_SECRET --dhchap-ctrl-secret=$DHCHAP_CTRL_SECRET";
     std::vector<std::string> commands;
     commands.reserve(config.controllers.size());
     for (const ControllerNodeConfig& controller : config.controllers) {

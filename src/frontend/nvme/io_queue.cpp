@@ -63,10 +63,10 @@ CommandStatus get_error_status(IoStatus status) {
     return status == IoStatus::kNoVolume ? CommandStatus::kInvalidNamespace : CommandStatus::kUnrecoveredReadError;
 }
 
-class IoQueue final : public CommandQueue {
+class IoQueue final : public AuthenticatingQueue {
 public:
     IoQueue(ConnectionContext context, Subsystem& subsystem, const IoQueueOptions& options)
-        : CommandQueue(std::move(context), options.settings),
+        : AuthenticatingQueue(std::move(context), options.settings),
           subsystem_(subsystem),
           host_(options.host),
           registrant_(make_registrant(host_.nqn, options.host_id)),
@@ -126,6 +126,7 @@ private:
 
     void execute_command(CommandIndex index) override {
         const Command& command = get_command(index);
+        if (is_authentication_command(command)) return execute_authentication_command(index, subsystem_, host_);
         if (is_reservation_command(command)) return spawn(serve_reservation_command(index));
         const CommandStatus status = validate_command(command);
         const bool is_global_flush =

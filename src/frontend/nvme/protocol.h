@@ -96,7 +96,13 @@ enum class IoOpcode : uint8_t {
 };
 
 constexpr uint8_t kFabricsOpcode = 0x7f;  // The low byte of namespace_id is then a FabricsType.
-enum class FabricsType : uint8_t { kPropertySet = 0x00, kConnect = 0x01, kPropertyGet = 0x04 };
+enum class FabricsType : uint8_t {
+    kPropertySet = 0x00,
+    kConnect = 0x01,
+    kPropertyGet = 0x04,
+    kAuthenticationSend = 0x05,
+    kAuthenticationReceive = 0x06,
+};
 
 constexpr uint8_t kCommandUsesSgl = 0x40;
 constexpr uint8_t kCommandFusedMask = 0x03;
@@ -161,6 +167,7 @@ enum class CommandStatus : uint16_t {
     kConnectControllerBusy = 0x181,
     kConnectInvalidParameters = 0x182,
     kConnectInvalidHost = 0x184,
+    kAuthenticationRequired = 0x191,
     kUnrecoveredReadError = 0x281,
     kInternalPathError = 0x300,
 };
@@ -184,6 +191,7 @@ static_assert(sizeof(ResponsePdu) == 24);
 
 constexpr std::string_view kDiscoveryNqn = "nqn.2014-08.org.nvmexpress.discovery";
 constexpr uint16_t kDynamicControllerId = 0xffff;
+constexpr uint32_t kConnectNeedsAuthentication = 1 << 17;  // In the result of Connect.
 
 using NqnField = std::array<char, 256>;  // Terminated by a zero byte.
 

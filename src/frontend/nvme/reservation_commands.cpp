@@ -120,6 +120,8 @@ Task<CommandStatus> change_reservation(Executor& executor, VolumeService& servic
                                                         : CommandStatus::kInternalError;
     }
     co_await wait_for_enforcement(service, *catalog, volume);
+    if (*status == CommandStatus::kSuccess && command->action == ReservationAction::kPreempt)
+        spdlog::info("{:?} has preempted key {:#x} on volume id {}", request.host.nqn, command->argument_key, volume);
     co_return *status;
 }
 

@@ -20,15 +20,16 @@ Subsystem::Subsystem(const FrontendOptions& options)
     : PooledFrontend(options, "nvme", options.config.controllers[options.controller].nvme_port),
       config_(options.config),
       directory_(options.workers.front().runtime.directory),
+      data_keys_(options.data_keys),
       nqn_(get_subsystem_nqn(options.config.array.name)),
       first_controller_id_(1 + options.controller * kControllerIdsPerNode) {}
 
 // The id is random, so that a delayed Connect is unlikely to name a later association, also after a restart.
-uint16_t Subsystem::register_admin_queue(AdminQueue& queue) {
+uint16_t Subsystem::choose_controller_id() {
     Random& random = get_pool(kListeningWorker).get_runtime().random;
     while (true) {
         const uint16_t id = first_controller_id_ + random.generate_below(kControllerIdsPerNode);
-        if (admin_queues_.emplace(id, &queue).second) return id;
+        if (!admin_queues_.contains(id)) return id;
     }
 }
 

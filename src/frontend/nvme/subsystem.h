@@ -22,9 +22,14 @@ public:
     // With the current address of the other controller.
     Config get_config() const { return directory_ != nullptr ? *directory_->get_config() : config_; }
     const std::string& get_nqn() const { return nqn_; }
+    const KeyRing& get_data_keys() const { return data_keys_; }
 
-    // Returns a controller id that the peer controller never uses.
-    uint16_t register_admin_queue(AdminQueue& queue);
+    // Returns a free controller id, which the peer controller never uses.
+    uint16_t choose_controller_id();
+    // Fails if another queue has taken `controller_id` since it was chosen.
+    bool try_register_admin_queue(uint16_t controller_id, AdminQueue& queue) {
+        return admin_queues_.emplace(controller_id, &queue).second;
+    }
     void unregister_admin_queue(uint16_t controller_id) { admin_queues_.erase(controller_id); }
     AdminQueue* find_admin_queue(uint16_t controller_id) const;
     // Call when `queue` gets its first I/O queue, and when it loses one. Divides the shards among its host's paths.
@@ -41,6 +46,7 @@ private:
 
     const Config& config_;
     const NodeDirectory* directory_;
+    const KeyRing& data_keys_;
     const std::string nqn_;
     const uint16_t first_controller_id_;
     std::map<uint16_t, AdminQueue*> admin_queues_;
