@@ -1,5 +1,7 @@
 #include "local/object_denials.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 #include <ranges>
 
