@@ -24,12 +24,16 @@ Uploads also passed through two hedging wrappers, one inside the other.
 ## Runs
 
 `benchmarks/run.py store-503:8 store-throttled:10`, on the reference array at 250,000 writes/s, one run each. Rates are PUT and DELETE
-requests per second. No run moved a shard. The changes were not measured one by one, and release 0.5 was not run again.
+requests per second. No throttled run moved a shard. Only the retry delay was measured by itself, and release 0.5 was not run again.
 
 | Version | Fault | Needed | Served | Rejected | Write p99 |
 |---|---|---|---|---|---|
 | First retry after 10 to 20 ms | A limit of 2,482 | 3,102 | 2,539 | 1,492 | 0.7 to 11 ms for 8 s, then up to 1.1 s, as the backlog throttles writes |
 | The same | 30% of 503 | 3,078 | 2,543 | 1,110 | 1.6 ms, with a backlog that grew by 150 MB/s |
+| First retry after 1 to 2 ms (`store-503:7`) | 30% of 503 | 3,130 | 3,075 | 1,347 | 1.7 ms, with a steady backlog of 0.3 GB. It was 1.2 to 2.0 ms before the fault |
+
+`store-slow:7` on that version **misses its target**. The p99 was 0.8 to 1.8 ms for 11 s. Then the local disks were 99% full, the backlog reached 4.1 GB, and writes
+waited up to 7.7 s. The likely cause, which was not traced, is that collection frees space too slowly when each of its steps takes 200 ms.
 
 ## Wrong guesses
 
