@@ -24,10 +24,10 @@ void add_apply_command(CLI::App& app) {
     CLI::App& command =
         *app.add_subcommand("apply", "Make the volumes, hosts, grants, limits and schedules that a TOML file lists");
     command.footer(R"(It makes all changes or none. A file has tables such as these:
-  [[volumes]]    name, size, group, iops, bandwidth, quota, reserve, labels
-  [[groups]]     name, quota, reserve
-  [[hosts]]      name, nqn, addresses, multi_conn, volumes, labels
-  [[schedules]]  name, every, keep, lock, labels, and one of volumes, group and all)");
+[[volumes]]    name, size, group, iops, bandwidth, quota, reserve, labels
+[[groups]]     name, quota, reserve
+[[hosts]]      name, nqn, addresses, multi_conn, volumes, labels
+[[schedules]]  name, every, keep, lock, labels, and one of volumes, group and all)");
     const auto path = add_value<std::string>(command, "file", "FILE", "The desired state; - for standard input");
     const auto is_dry_run = add_flag(command, "--dry-run", "Check the file and show the changes, without making them");
     const auto should_prune =

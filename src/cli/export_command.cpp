@@ -56,7 +56,7 @@ void add_volume_export_command(CLI::App& parent) {
     CLI::App& command =
         *parent.add_subcommand("export", "Write a volume or snapshot from the bucket as a sparse raw image");
     command.footer("It needs no running node. The configuration file needs only [object_store] and [encryption].");
-    const auto name = add_value<std::string>(command, "name", "NAME", "VOLUME, or VOLUME@SNAPSHOT");
+    const auto name = add_value<std::string>(command, "name", "NAME", "Name of the volume, or VOLUME@SNAPSHOT");
     const auto file_name = add_value<std::string>(command, "file", "FILE", "The image, which is not encrypted");
     command.get_option("file")->check(make_non_empty_check());
     const auto config_path = std::make_shared<std::string>();

@@ -61,7 +61,7 @@ void add_label_command(CLI::App& parent, const std::string& name, const std::str
     CLI::App& command = *parent.add_subcommand(name, fmt::format("Set or remove labels of a {}", kind));
     const auto object_name = add_value<std::string>(command, "name", "NAME", "Name of the " + kind);
     const auto texts =
-        add_value<std::vector<std::string>>(command, "labels", "KEY=VALUE", "A label to set, or KEY- to remove one");
+        add_value<std::vector<std::string>>(command, "labels", "KEY=VALUE", "Labels to set, or KEY- to remove one");
     command.get_option("labels")->check(make_label_check(/*allows_removal=*/true));
     const auto request = [=](const AdminClient& client) -> Result<Json> {
         const Json body = {{"labels", parse_labels(*texts)}};
