@@ -43,3 +43,19 @@ The simulated figures are from `write_amplification_benchmark --size-divisor 8 -
 | Half the pipeline reserve | Simulated: amplification 1.22 to 1.19; peak use 94.6% to 97.3% | No |
 | The smallest pass follows the width | Not measured by itself | Yes |
 | Victim reads of 256 blocks per strip | Not measured by itself | Yes |
+
+## After the shared log stream
+
+One run each on the shared 32-core VM, with 0.01 CPUs stolen, at 250,000 writes/s and width 14:
+
+| | Result |
+|---|---|
+| `fill-80`, 8 s after a warm-up of 8 s | 250,000 writes/s; p99 851 us; write amplification 1.99 |
+| `refill-degraded`, 1.4 GB, with `drive.refill_min_rate` raised from 550 to 750 MiB | 901 MB/s; write p99 839 us, against 699 us undisturbed |
+
+## Tests that the default broke
+
+None showed a fault of wide segments, although two looked like one.
+
+- Reads stalled in a bucket outage because the test also killed 2 drives of each drive group, which is 4 of a pair.
+- A hold did not wait for a removed strip. A flush of 64 KiB is two thirds padding in 12 strips, so collection had replaced the segment.

@@ -152,23 +152,24 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     ShardSummary shard = ShardSummary::make(runs);
     shard.released_bytes = has_all_runs ? released_bytes_ : 0;
     const uint64_t bytes_flushed_during_deletion = flushed_bytes_per_second_ * (deleter_.get_last_duration() / 1.0s);
-    return plan_collection({.shard = shard,
-                            .history = now < reclaim_retry_time_ ? CollectionHistory() : history_,
-                            .pool = pool,
-                            .mean_pool_unflushed_bytes = mean_unflushed_bytes_,
-                            .segment_block_capacity = segment_block_capacity_,
-                            .pending_deletion_bytes = get_deletion_usage().stored_bytes,
-                            .is_idle = now - last_activity_time_ >= kIdleDelay,
-                            .is_cooldown_over = now >= cooldown_end_time_,
-                            .jitter = jitter_,
-                            .start_draw = start_draw_,
-                            .small_segment_count = combines_small_segments_ ? count_small_segments(runs) : 0,
-                            .bytes_to_move = has_all_runs ? rebalancer_.get_bytes_to_move(now) : DriveGroupBytes(),
-                            .bytes_flushed_during_pass = bytes_flushed_during_pass_,
-                            .bytes_flushed_during_deletion = bytes_flushed_during_deletion,
-                            .write_buffer_size = write_buffer_size_,
-                            .has_plaintext_to_encrypt = has_plaintext_to_encrypt(runs),
-                            .has_segments_to_widen = has_segments_to_widen(runs)});
+    return plan_collection(
+        {.shard = shard,
+         .history = now < reclaim_retry_time_ || !combines_small_segments_ ? CollectionHistory() : history_,
+         .pool = pool,
+         .mean_pool_unflushed_bytes = mean_unflushed_bytes_,
+         .segment_block_capacity = segment_block_capacity_,
+         .pending_deletion_bytes = get_deletion_usage().stored_bytes,
+         .is_idle = now - last_activity_time_ >= kIdleDelay,
+         .is_cooldown_over = now >= cooldown_end_time_,
+         .jitter = jitter_,
+         .start_draw = start_draw_,
+         .small_segment_count = combines_small_segments_ ? count_small_segments(runs) : 0,
+         .bytes_to_move = has_all_runs ? rebalancer_.get_bytes_to_move(now) : DriveGroupBytes(),
+         .bytes_flushed_during_pass = bytes_flushed_during_pass_,
+         .bytes_flushed_during_deletion = bytes_flushed_during_deletion,
+         .write_buffer_size = write_buffer_size_,
+         .has_plaintext_to_encrypt = has_plaintext_to_encrypt(runs),
+         .has_segments_to_widen = has_segments_to_widen(runs)});
 }
 
 size_t Compactor::count_small_segments(const RunList& runs) const {
@@ -261,6 +262,8 @@ void Compactor::abandon_pass(const RunList& runs, const Run* unreadable_run) {
 }
 
 Task<> Compactor::collect_garbage(CollectionPlan plan) {
+    // Their padding counts as garbage, and would make the small segments victims.
+    if (!combines_small_segments_) plan.max_victim_live_fraction = 0;
     const Instant start_time = get_time();
     if (plan.is_rebalancing()) rebalancer_.record_pass_start(start_time);
     plan.pool = pool_;
