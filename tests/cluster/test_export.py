@@ -13,6 +13,7 @@ from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, run_command, ru
 from make_array_image import HOLD_NAME, IMAGE_DIRECTORY
 from make_damaged_image import LOST_OFFSET
 from recovery import SETTINGS, list_objects, replace_nodes, run_restore, wait_until_restorable
+from replica import start_replicated_cluster
 
 BLOCK_SIZE = 4 * KIB
 VOLUME_SIZE = 32 * MIB + 512
@@ -125,6 +126,15 @@ def test_a_restored_array_has_its_data_in_an_export_and_in_the_blank_check(make_
     cluster.start()
     for name in ["data", "blank"]:
         assert fetch_json(cluster, f"/v1/volumes/{name}/contents")["is_blank"] == (name == "blank")
+
+
+def test_a_volume_is_exported_from_the_replica_while_the_first_bucket_is_down(make_cluster):
+    cluster, contents = start_replicated_cluster(make_cluster)
+    cluster.kill_nodes(*CONTROLLERS, *DRIVES, OBJECT_STORE)
+    name, content = contents.popitem()
+    assert json.loads(run_export(cluster, name, "--bucket", "replica").stdout)["bucket"] == "replica"
+    with (cluster.scratch_directory / "image").open("rb") as image:
+        assert image.read(len(content)) == content
 
 
 def start_image_bucket(make_cluster, image_name):
