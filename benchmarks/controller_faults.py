@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import math
 import re
 import signal
@@ -10,6 +11,7 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from bench_session import BenchOptions, BenchSession, Json
+from devices import prepare_log_files
 from local_array import OBJECT_STORE, LocalArray
 from results import Result
 from scenario import EventLog, Request, Scenario
@@ -17,25 +19,26 @@ from store_faults import accumulate_garbage, get_stored_share, get_unflushed_byt
 from testbed import BLOCK_BYTES, GIB, Setup
 
 FAILED_CONTROLLER, SURVIVOR = "controller-0", "controller-1"
+INHERITED_LOG_DRIVES = [f"drive-{index:02}" for index in range(7)]
 UNDISTURBED_SECONDS = 3
 RECOVERY_SECONDS = 3  # After a failure, the full rate is expected from this time on.
-MIN_STORE_PAUSE_SECONDS = 4.2  # After the failure.
-MAX_STORE_PAUSE_SECONDS = 10  # The time within which the replay must end.
-UNTHROTTLED_LOG_SHARE = 0.8
+REPLAY_TIMEOUT_SECONDS = 30
 BACKLOG_BYTES = 8 * 10**9
 MAX_BACKLOG_PHASE_COUNT = 8
+INHERITED_LOG_BYTES = 19 * GIB // 4  # The backlog fills 67%, and a paused bucket's 15 s at 50,000 writes/s another 12%.
 TAKEOVER_SETUP = Setup(
     workload={"timeout": "25s"},  # Ends the run if the array cannot hold the backlog.
-    # The logs hold the backlog and about 5 s of the load. The heap is the default for a controller on its own machine.
-    # The profile's preallocation.bucket would not fit in 128 GiB beside these logs.
-    sizes={
-        "log.device_size": 13 * GIB // 4,
-        "preallocation.controller_memory": 7 * GIB,
-        "preallocation.bucket": 23 * GIB,
-    },
+    # The bucket reaches 42 GiB, because the last restore point stays until the backlog is flushed. Logs of equal size
+    # would not fit in 128 GiB beside it.
+    sizes={"log.device_size": 3 * GIB // 2},
+    up_arguments=["--set=injection.upload_wait_controller_mask=1"],
 )
-# A longer pause fills the logs, so writes need the default timeout.
-PAUSED_TAKEOVER_SETUP = dataclasses.replace(TAKEOVER_SETUP, workload={})
+
+
+@functools.cache  # Consecutive scenarios share an array if their setups are equal.
+def make_takeover_setup(log_bytes: int) -> Setup:
+    prepare_devices = functools.partial(prepare_log_files, INHERITED_LOG_DRIVES, log_bytes)
+    return dataclasses.replace(TAKEOVER_SETUP, prepare_devices=prepare_devices)
 
 
 def is_taken_over(status: Json) -> bool:
@@ -59,9 +62,10 @@ def measure_one_controller(request: Request) -> Iterator[Result]:
     yield Result(request.name, session.run_phase(request.make_options()))
 
 
-def wait_for_replay(array: LocalArray, events: EventLog, failure_time: float) -> Json:
-    array.wait_for_status(is_replayed)
-    return {"replay_s": round(events.record_event("replayed") - failure_time, 1)}
+def wait_for_replay(array: LocalArray, events: EventLog, failure_time: float, timeout: float) -> Json:
+    """`timeout` counts from `failure_time`."""
+    is_finished = array.poll_status(is_replayed, failure_time + timeout - time.time())
+    return {"replay_s": round(events.record_event("replayed") - failure_time, 1) if is_finished else None}
 
 
 def get_recovery_figures(phase: Json, failure_time: float) -> Json:
@@ -85,7 +89,8 @@ def run_failover(
         array.signal_nodes(signal.SIGKILL, FAILED_CONTROLLER)
         failure_time = events.record_event("killed")
         array.wait_for_status(is_taken_over)
-        figures = {"takeover_s": round(time.time() - failure_time, 1)} | wait_for_replay(array, events, failure_time)
+        figures = {"takeover_s": round(time.time() - failure_time, 1)}
+        figures |= wait_for_replay(array, events, failure_time, REPLAY_TIMEOUT_SECONDS)
     phase = session.wait_for_report()
     return make_result(request, phase, events, figures | get_recovery_figures(phase, failure_time))
 
@@ -107,11 +112,6 @@ def measure_failback(request: Request, setup: Setup = Setup()) -> Iterator[Resul
     yield make_result(request, session.wait_for_report(), events, {})
 
 
-def are_logs_nearly_full(status: Json) -> bool:
-    drives = [drive for drive in status["drives"] if drive["state"] == "up"]
-    return any(drive["log_used_bytes"] >= UNTHROTTLED_LOG_SHARE * drive["log_capacity_bytes"] for drive in drives)
-
-
 def get_backlog_bytes(array: LocalArray) -> int:
     return int(array.get_status()["controllers"][0]["unflushed_bytes"])
 
@@ -126,86 +126,102 @@ def build_backlog(array: LocalArray, session: BenchSession, size: float, options
     raise SystemExit(f"{FAILED_CONTROLLER} has {get_backlog_bytes(array)} unflushed bytes, expected {size:.0f}")
 
 
-def observe_paused_replay(array: LocalArray, events: EventLog, failure_time: float) -> Json:
-    """Without flush, the replay ends only if the backlog fits in controller.write_buffer_size."""
-    is_finished = array.poll_status(is_replayed, MAX_STORE_PAUSE_SECONDS)
-    figures = wait_for_replay(array, events, failure_time) if is_finished else {}
-    array.poll_status(are_logs_nearly_full, failure_time + MAX_STORE_PAUSE_SECONDS - time.time())
-    time.sleep(max(0, failure_time + MIN_STORE_PAUSE_SECONDS - time.time()))
-    return figures | {"left_in_log_gb": round(array.get_status()["controllers"][1]["replay_remaining_bytes"] / 1e9, 1)}
-
-
 def read_index_time(array: LocalArray) -> float:
     """Returns the Unix time from which the survivor could serve a read of any recovered record."""
     log = (array.directory / "logs" / f"{SURVIVOR}.log").read_text()
     return datetime.fromisoformat(re.findall(r"(?m)^(\S+) .* indexed \d+ recovered records", log)[-1]).timestamp()
 
 
-def wait_for_inherited_flush(array: LocalArray, events: EventLog, failure_time: float) -> Json:
+def observe_catch_up(request: Request, array: LocalArray, events: EventLog, failure_time: float) -> Json:
+    """Returns at the latest request.duration seconds after `failure_time`."""
+
     def is_inherited_log_flushed(status: Json) -> bool:
         return not any("inherited at takeover" in problem["description"] for problem in status["problems"])
 
-    array.wait_for_status(is_inherited_log_flushed)
-    return {"flushed_s": round(events.record_event("flushed") - failure_time, 1)}
+    def is_caught_up(status: Json) -> bool:
+        return get_unflushed_bytes(status) <= BACKLOG_BYTES * request.testbed.scale / 10
+
+    figures: Json = {"flushed_s": None, "catch_up_s": None}
+    for name, event, predicate in zip(figures, ("flushed", "caught-up"), (is_inherited_log_flushed, is_caught_up)):
+        if not array.poll_status(predicate, failure_time + request.duration - time.time()):
+            break
+        figures[name] = round(events.record_event(event) - failure_time, 1)
+    return figures
 
 
-def define_takeover(
-    description: str,
-    signal_number: int,
-    lost_drives: tuple[str, ...] = (),
-    is_store_paused: bool = False,
-    setup: Setup = TAKEOVER_SETUP,
-) -> Scenario:
-    def measure_takeover(request: Request) -> Iterator[Result]:
-        array, session = request.acquire_warm_array({}, setup)
+def get_read_figures(drive_counters: dict[str, float], survivor_counters: dict[str, float]) -> Json:
+    loaded_bytes = survivor_counters["store_loaded_bytes_total"]
+    return {
+        "loaded_gb": round(loaded_bytes / 1e9, 1),
+        "read_amplification": round(drive_counters["drive_log_read_bytes_total"] / max(loaded_bytes, 1), 2),
+    }
+
+
+@dataclasses.dataclass
+class Takeover:
+    """FAILED_CONTROLLER gets `signal_number` while BACKLOG_BYTES of its writes are only in the log."""
+
+    signal_number: int = signal.SIGKILL
+    lost_drives: tuple[str, ...] = ()  # Killed at the same time.
+    store_pause_seconds: int = 0  # After the failure.
+    rate_share: float = 1  # Of the requested rate, after the backlog has been built.
+
+    def prepare_backlog(self, request: Request) -> tuple[LocalArray, BenchSession, Json]:
+        """Returns with the object store paused."""
+        log_bytes = round(INHERITED_LOG_BYTES * request.testbed.scale)
+        array, session = request.acquire_warm_array({}, make_takeover_setup(log_bytes))
         options = request.make_options({"multipath": True})
-        backlog_bytes = BACKLOG_BYTES * request.testbed.scale
-        accumulate_garbage(request, array, session)
+        undisturbed = accumulate_garbage(request, array, session)
         array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
-        figures: Json = {"stored_share": round(get_stored_share(array.get_status()), 2)}
+        figures = {
+            "p99_before": undisturbed["write_latency_us"]["p99"],
+            "stored_share": round(get_stored_share(array.get_status()), 2),
+        }
         # The controller gets about half of the load in the second before it fails.
-        build_backlog(array, session, backlog_bytes - 0.3 * options["rate"] * BLOCK_BYTES, options)
-        events = EventLog()
-        session.start_phase(options | {"duration": "24h"})
-        time.sleep(0.9)
-        figures |= {"unflushed_gb": round(get_backlog_bytes(array) / 1e9, 1)}
-        array.signal_nodes(signal.SIGKILL, *lost_drives)
-        array.signal_nodes(signal_number, FAILED_CONTROLLER)
-        failure_time = events.record_event("failed")
-        if is_store_paused:
-            figures |= observe_paused_replay(array, events, failure_time)
-            figures["paused_s"] = round(time.time() - failure_time, 1)
-        array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
-        events.record_event("resumed")
-        if "replay_s" not in figures:
-            figures |= wait_for_replay(array, events, failure_time)
-        figures |= wait_for_inherited_flush(array, events, failure_time)
-        is_caught_up = array.poll_status(
-            lambda status: get_unflushed_bytes(status) <= backlog_bytes / 10,
-            failure_time + request.duration - time.time(),
-        )
-        figures["catch_up_s"] = round(events.record_event("caught-up") - failure_time, 1) if is_caught_up else None
-        phase = session.end_phase()
-        figures["readable_s"] = round(read_index_time(array) - failure_time, 2)
-        yield make_result(request, phase, events, figures | get_recovery_figures(phase, failure_time))
-        array.run_cli("cluster", "stop-node", FAILED_CONTROLLER)
+        remaining_bytes = 0.3 * self.rate_share * options["rate"] * BLOCK_BYTES
+        build_backlog(array, session, BACKLOG_BYTES * request.testbed.scale - remaining_bytes, options)
+        return array, session, figures
 
-    return Scenario(description, measure_takeover)
+    def measure_takeover(self, request: Request) -> Iterator[Result]:
+        array, session, figures = self.prepare_backlog(request)
+        events = EventLog()
+        rate = request.rate * self.rate_share
+        with array.measure_counters("drive") as drive_counters, array.measure_counters(SURVIVOR) as survivor_counters:
+            session.start_phase(request.make_options({"multipath": True, "rate": rate, "duration": "24h"}))
+            time.sleep(0.9)
+            figures["unflushed_gb"] = round(get_backlog_bytes(array) / 1e9, 1)
+            array.signal_nodes(signal.SIGKILL, *self.lost_drives)
+            array.signal_nodes(self.signal_number, FAILED_CONTROLLER)
+            failure_time = events.record_event("failed")
+            if self.store_pause_seconds:
+                figures |= wait_for_replay(array, events, failure_time, self.store_pause_seconds)
+                time.sleep(max(0, failure_time + self.store_pause_seconds - time.time()))
+                remaining_bytes = array.get_status()["controllers"][1]["replay_remaining_bytes"]
+                figures["left_in_log_gb"] = round(remaining_bytes / 1e9, 1)
+                events.record_event("resumed")
+            array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
+            if figures.get("replay_s") is None:
+                figures |= wait_for_replay(array, events, failure_time, REPLAY_TIMEOUT_SECONDS)
+            figures |= observe_catch_up(request, array, events, failure_time)
+            phase = session.end_phase()
+        figures["readable_s"] = round(read_index_time(array) - failure_time, 2)
+        figures |= get_read_figures(drive_counters, survivor_counters) | get_recovery_figures(phase, failure_time)
+        yield make_result(request, phase, events, figures)
+        array.run_cli("cluster", "stop-node", FAILED_CONTROLLER)
 
 
 SCENARIOS = {
     "one-controller": Scenario("controller-0 is dead", measure_one_controller),
     "failover": Scenario("controller-0 is killed under the reference load", measure_failover),
     "failback": Scenario("controller-0 takes its shards back; the load stays on controller-1", measure_failback),
-    "controller-killed": define_takeover("SIGKILL with 8 GB unflushed", signal.SIGKILL),
-    "controller-paused": define_takeover("SIGSTOP with 8 GB unflushed", signal.SIGSTOP),
-    "controller-and-drives": define_takeover(
-        "controller-killed, with two drives of a drive group", signal.SIGKILL, lost_drives=("drive-00", "drive-01")
+    "controller-killed": Scenario("SIGKILL with 8 GB unflushed", Takeover().measure_takeover),
+    "controller-paused": Scenario("SIGSTOP with 8 GB unflushed", Takeover(signal.SIGSTOP).measure_takeover),
+    "controller-and-drives": Scenario(
+        "controller-killed, with two drives of its drive group",
+        Takeover(lost_drives=("drive-00", "drive-01")).measure_takeover,
     ),
-    "controller-and-store": define_takeover(
-        "controller-killed; the bucket stays paused until the replay ends and the logs are 80% full, or for 10 s",
-        signal.SIGKILL,
-        is_store_paused=True,
-        setup=PAUSED_TAKEOVER_SETUP,
+    "controller-and-store": Scenario(
+        "controller-killed at 20% of RATE; the object store stays paused for 15 s",
+        Takeover(store_pause_seconds=15, rate_share=0.2).measure_takeover,
     ),
 }

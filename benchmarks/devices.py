@@ -28,6 +28,15 @@ def prepare_real_disk(drive: str, cleanup: contextlib.ExitStack, _parent_directo
     return make_path_settings(drive, Path(directory), has_log=True)
 
 
+def prepare_log_files(drives: list[str], size: int, cleanup: contextlib.ExitStack, parent_directory: Path) -> list[str]:
+    """Gives each drive a sparse log file of `size` bytes, which overrides log.device_size."""
+    directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="vdarray-logs-", dir=parent_directory)))
+    for drive in drives:
+        with (directory / drive).open("wb") as file:
+            file.truncate(size)
+    return [f"--set={drive}.log_path={directory / drive}" for drive in drives]
+
+
 def prepare_loop_devices(
     drives: list[str], has_log: bool, cleanup: contextlib.ExitStack, parent_directory: Path
 ) -> list[str]:

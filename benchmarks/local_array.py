@@ -8,7 +8,9 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import tempfile
+import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -16,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from bench_session import BenchOptions, BenchSession, Json
-from memory_reserve import MemoryReserve, remove_directory
+from memory_reserve import MemoryReserve, read_memory_bytes, remove_directory
 
 BINARY = os.environ.get("VDARRAY_BINARY", str(Path(__file__).resolve().parents[1] / "build/release/vdarray"))
 ALL_CPUS = sorted(os.sched_getaffinity(0))
@@ -24,6 +26,8 @@ HOST = "127.0.0.1"
 OBJECT_STORE = "object-store"
 STATUS_POLL_SECONDS = 0.2
 SETTLE_SECONDS = 10
+MEMORY_POLL_SECONDS = 0.1
+MIN_AVAILABLE_BYTES = 2**30
 
 
 def is_healthy(status: Json) -> bool:
@@ -93,24 +97,27 @@ class LocalArray:
     def read_cluster_file(self) -> Json:
         return dict(json.loads((self.directory / "cluster.json").read_text()))
 
-    def _fetch_metrics(self, name_prefix: str) -> dict[str, float]:
+    def _fetch_metrics(self, name_prefix: str) -> dict[tuple[str, str], float]:
+        """Returns the values by node and metric, without the nodes that are down."""
         headers = {"Authorization": "Bearer " + (self.directory / "admin.token").read_text().strip()}
-        totals: dict[str, float] = collections.defaultdict(float)
+        values = {}
         for node in self.read_cluster_file()["nodes"]:
             if node["name"].startswith(name_prefix):
-                with contextlib.closing(http.client.HTTPConnection(HOST, node["admin_port"])) as connection:
+                connection = http.client.HTTPConnection(HOST, node["admin_port"])
+                with contextlib.closing(connection), contextlib.suppress(ConnectionRefusedError):
                     connection.request("GET", "/metrics", headers=headers)
                     text = connection.getresponse().read().decode()
-                for name, value in re.findall(r"(?m)^vdarray_(.+) (\S+)$", text):
-                    totals[name] += float(value)
-        return totals
+                    for name, value in re.findall(r"(?m)^vdarray_(.+) (\S+)$", text):
+                        values[node["name"], name] = float(value)
+        return values
 
     @contextlib.contextmanager
     def measure_counters(self, name_prefix: str) -> Iterator[dict[str, float]]:
-        """After the context, the result has each metric's increase, summed over the nodes named `name_prefix`*."""
-        initial, increases = self._fetch_metrics(name_prefix), dict[str, float]()
+        """After the context, the result has each metric's increase, summed over the running nodes `name_prefix`*."""
+        initial, increases = self._fetch_metrics(name_prefix), collections.defaultdict[str, float](float)
         yield increases
-        increases |= {name: value - initial[name] for name, value in self._fetch_metrics(name_prefix).items()}
+        for (node, name), value in self._fetch_metrics(name_prefix).items():
+            increases[name] += value - initial.get((node, name), 0)
 
     def read_config(self) -> Json:
         return tomllib.loads((self.directory / "vdarray.toml").read_text())
@@ -188,6 +195,26 @@ def set_termination_handler(handler: Any) -> None:
         signal.signal(signal_number, handler)
 
 
+@contextlib.contextmanager
+def guard_memory(array: LocalArray) -> Iterator[None]:
+    """Ends the run if the machine's memory runs out, before the kernel kills unrelated processes."""
+    is_finished = threading.Event()
+
+    def watch_memory() -> None:
+        while not is_finished.wait(MEMORY_POLL_SECONDS):
+            if read_memory_bytes("MemAvailable") < MIN_AVAILABLE_BYTES:
+                print(f"error: less than {MIN_AVAILABLE_BYTES} bytes of memory are available", file=sys.stderr)
+                with contextlib.suppress(ProcessLookupError):
+                    array.signal_nodes(signal.SIGKILL, OBJECT_STORE)
+                return os.kill(os.getpid(), signal.SIGTERM)
+
+    threading.Thread(target=watch_memory, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+
+
 def remove_array(array: LocalArray, reserve: MemoryReserve | None) -> None:
     os.sched_setaffinity(0, ALL_CPUS)
     with reserve.reclaim_memory(array.directory) if reserve else contextlib.nullcontext():
@@ -214,7 +241,8 @@ def create_array(
         cleanup.callback(remove_array, array, reserve)
         try:
             array.start_nodes(*up_arguments)
-            yield array
+            with guard_memory(array):
+                yield array
         finally:
             # An interrupted removal would leave tens of gigabytes in memory.
             set_termination_handler(signal.SIG_IGN)

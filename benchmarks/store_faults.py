@@ -20,6 +20,8 @@ CATCH_UP_TIMEOUT_SECONDS = 40
 STALL_TIMEOUT_SECONDS = 90
 STALL_SECONDS = 3
 STALLED_RATE_SHARE = 0.02
+LOG_BYTES_PER_WRITE = 2.9 * BLOCK_BYTES
+PEAK_OPTIONS = {"queue-depth": 2048, "duration": "6s"}
 READER_VOLUME_COUNT = 64
 SLOW_STORE_SETTINGS = {"latency": "190ms", "jitter": "10ms", "stall_probability": 0.01, "stall_duration": "2.8s"}
 SLOW_STORE_SETUP = Setup(
@@ -31,6 +33,11 @@ def get_unflushed_bytes(status: Json) -> int:
     return sum(controller["unflushed_bytes"] for controller in status["controllers"])
 
 
+def get_log_bytes(status: Json) -> int:
+    """Returns the log space of the records that are not in the bucket yet, flushed to the drives or not."""
+    return sum(drive["log_used_bytes"] for drive in status["drives"])
+
+
 def measure_role_memory_mb(array: LocalArray) -> dict[str, int]:
     """Nodes keep freed memory, so these sums are their peaks."""
     return {role: array.measure_memory_mb(role) for role in ("controller", "drive")}
@@ -40,12 +47,12 @@ def get_stored_share(status: Json) -> float:
     return float(status["capacity"]["used_bytes"] / status["capacity"]["total_bytes"])
 
 
-def accumulate_garbage(request: Request, array: LocalArray, session: BenchSession) -> None:
-    """Runs the load until it has filled the pool, so that every flush needs collection."""
+def accumulate_garbage(request: Request, array: LocalArray, session: BenchSession) -> Json:
+    """Runs the load until it has filled the pool, so that every flush needs collection. Returns its report."""
     session.start_phase(request.make_options({"duration": "24h"}))
     array.poll_status(lambda status: get_stored_share(status) >= STEADY_STORED_SHARE, GARBAGE_TIMEOUT_SECONDS)
     time.sleep(1)
-    session.end_phase()
+    return session.end_phase()
 
 
 @contextlib.contextmanager
@@ -57,35 +64,37 @@ def pause_object_store(array: LocalArray) -> Iterator[None]:
 
 def wait_for_write_stall(array: LocalArray, rate: int) -> None:
     """Returns when the array accepts almost none of `rate` writes per second. The object store must be paused."""
-    previous_bytes = get_unflushed_bytes(array.get_status())
+    previous_bytes = get_log_bytes(array.get_status())
     for second in range(STALL_TIMEOUT_SECONDS):
         time.sleep(1)
-        unflushed_bytes = get_unflushed_bytes(array.get_status())
-        if second > 0 and unflushed_bytes - previous_bytes < STALLED_RATE_SHARE * rate * BLOCK_BYTES:
+        log_bytes = get_log_bytes(array.get_status())
+        if second > 0 and log_bytes - previous_bytes < STALLED_RATE_SHARE * rate * LOG_BYTES_PER_WRITE:
             return
-        previous_bytes = unflushed_bytes
+        previous_bytes = log_bytes
     raise SystemExit(f"{rate} writes/s did not fill the logs within {STALL_TIMEOUT_SECONDS} s; raise RATE")
 
 
-def define_pause(pause_seconds: int, rate_share: float) -> Scenario:
+def define_pause(pause_seconds: int, rate_share: float, follows_peak: bool = False) -> Scenario:
     def measure_pause(request: Request) -> Iterator[Result]:
         array, session = request.testbed.acquire_array()
         events = EventLog()
-        accumulate_garbage(request, array, session)
+        undisturbed = accumulate_garbage(request, array, session)
+        initial_bytes, initial_memory_mb = get_log_bytes(array.get_status()), measure_role_memory_mb(array)
+        if follows_peak:
+            session.run_phase(request.make_options(PEAK_OPTIONS))
         session.start_phase(request.make_options({"rate": request.rate * rate_share, "duration": "24h"}))
-        time.sleep(LEAD_IN_SECONDS)
-        initial_bytes, initial_memory_mb = get_unflushed_bytes(array.get_status()), measure_role_memory_mb(array)
+        time.sleep(0 if follows_peak else LEAD_IN_SECONDS)
         with pause_object_store(array):
             events.record_event("paused")
             time.sleep(pause_seconds)
-            peak_bytes = get_unflushed_bytes(array.get_status())
+            status = array.get_status()
         resume_time = events.record_event("resumed")
-        target_bytes = initial_bytes + (peak_bytes - initial_bytes) / 10
-        is_caught_up = array.poll_status(
-            lambda status: get_unflushed_bytes(status) <= target_bytes, CATCH_UP_TIMEOUT_SECONDS
-        )
+        target_bytes = initial_bytes + (get_log_bytes(status) - initial_bytes) / 10
+        is_caught_up = array.poll_status(lambda status: get_log_bytes(status) <= target_bytes, CATCH_UP_TIMEOUT_SECONDS)
         figures = {
-            "unflushed_gb": round(peak_bytes / 1e9, 1),
+            "p99_before": undisturbed["write_latency_us"]["p99"],
+            "unflushed_gb": round(get_unflushed_bytes(status) / 1e9, 1),
+            "log_gb": round(get_log_bytes(status) / 1e9, 1),
             "catch_up_s": round(events.record_event("caught-up") - resume_time, 1) if is_caught_up else None,
         }
         for role, memory_mb in measure_role_memory_mb(array).items():
@@ -94,7 +103,8 @@ def define_pause(pause_seconds: int, rate_share: float) -> Scenario:
         phase = session.end_phase()
         yield Result(request.name, phase, figures | events.get_figures(phase))
 
-    return Scenario(f"the object store pauses for {pause_seconds} s at {rate_share:.0%} of RATE", measure_pause)
+    description = f"the object store pauses for {pause_seconds} s at {rate_share:.0%} of RATE"
+    return Scenario(description + (", right after 6 s of peak" if follows_peak else ""), measure_pause)
 
 
 def measure_outage(request: Request) -> Iterator[Result]:
@@ -183,6 +193,7 @@ def define_throttling(description: str, make_rule: Callable[[float], dict[str, o
 
 SCENARIOS = {
     "store-pause-5s": define_pause(5, 1),
+    "store-pause-after-peak": define_pause(5, 1, follows_peak=True),
     "store-pause-60s": define_pause(60, 20_000 / REFERENCE_RATE),
     "store-outage": Scenario("a pause that outlasts the logs at 75% fill, and SECONDS of recovery", measure_outage),
     "store-slow": Scenario("requests take 200 ms, and 1% take 3 s", measure_slow_store),

@@ -161,6 +161,9 @@ Result<std::unique_ptr<Disk>> open_file_disk(Reactor& reactor, const std::string
     if (::fdatasync(file.get()) != 0) return make_system_error(errno, "cannot sync the log device {}", path);
     FileDisk::Options options{.path = path, .size = size, .is_direct = is_direct, .properties = {existing_size == 0}};
     if (::fstat(file.get(), &options.file_status) != 0) return make_system_error(errno, "cannot examine {}", path);
+    // Otherwise each append to a sparse file on tmpfs would allocate its pages.
+    if (!is_direct && options.file_status.st_blocks == 0)
+        RETURN_IF_ERROR(preallocate_file(file, size, /*is_memory_backed=*/true));
     const Result<uint64_t> disk_id = compute_disk_id(path);
     RETURN_IF_ERROR(disk_id.status());
     options.properties.disk_id = *disk_id;
