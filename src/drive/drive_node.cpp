@@ -83,7 +83,7 @@ private:
         spdlog::info("opened log device {:016x} of array {:016x} in {} ms: {} of {} bytes in use", device_.get_log_id(),
                      device_.get_array_id(), (runtime.executor.get_time() - start_time) / 1ms, device_.get_used_bytes(),
                      device_.get_capacity_bytes());
-        service_.emplace(runtime, options_.index, device_, metrics_, **strips_, bucket_access_);
+        service_.emplace(runtime, options_.config.drive, options_.index, device_, metrics_, **strips_, bucket_access_);
 
         Result<std::unique_ptr<ChannelServer>> server = make_channel_server(
             runtime, make_drive_channel_options(runtime, options_.config, node_index_, TrafficClass::kLowLatency),

@@ -46,8 +46,8 @@ void close_with_warning(Channel& channel, const Status& error) {
 
 }  // namespace
 
-LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics,
-                       StripService& strips, DriveBucketAccess& bucket_access)
+LogService::LogService(const Runtime& runtime, const Config::Drive& config, size_t drive_index, LogDevice& device,
+                       LogMetrics& metrics, StripService& strips, DriveBucketAccess& bucket_access)
     : executor_(runtime.executor),
       directory_(*runtime.directory),
       slot_(drive_index % kDriveGroupSize),
@@ -56,8 +56,9 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       metrics_(metrics),
       strips_(strips),
       bucket_access_(bucket_access),
-      urgent_reader_(runtime.executor, device, metrics, FragmentReader::Order::kArrival),
-      bulk_reader_(runtime.executor, device, metrics, FragmentReader::Order::kPosition),
+      read_pacer_(runtime.executor, config),
+      urgent_reader_(runtime.executor, device, metrics),
+      bulk_reader_(runtime.executor, device, metrics, &read_pacer_),
       eraser_(runtime.executor, device, strips),
       lookup_tasks_(runtime.executor),
       pending_replies_(runtime.executor),
@@ -190,6 +191,7 @@ void LogService::complete_append(const Caller& caller, const Append::Reply& repl
         caller.channel->set_batch_deadline(arrival_time);
     }
     metrics_.record_append(latency);
+    read_pacer_.record_append_latency(latency);
     strips_.record_append_latency(latency);
 }
 
@@ -375,9 +377,10 @@ Task<> LogService::look_up_records(Caller caller, ReadFragments request) {
     if (!caller.channel->is_open()) co_return;
     auto fragments = co_await find_fragments(device_.get_index(request.owner.shard), request.records);
     if (!fragments.ok()) co_return caller.send_error(fragments.status());
-    pending_replies_.spawn(forward_result(reader.read_fragments(*std::move(fragments)), [caller](Buffer bytes) {
-        caller.send_reply(ReadFragments::Reply{}, std::move(bytes));
-    }));
+    const bool is_replay = request.records.epoch < request.owner.epoch;
+    pending_replies_.spawn(
+        forward_result(reader.read_fragments(*std::move(fragments), is_replay),
+                       [caller](Buffer bytes) { caller.send_reply(ReadFragments::Reply{}, std::move(bytes)); }));
 }
 
 }  // namespace vdarray

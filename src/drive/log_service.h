@@ -13,8 +13,8 @@ namespace vdarray {
 // to `strips`.
 class LogService final : public ChannelHandler {
 public:
-    LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics, StripService& strips,
-               DriveBucketAccess& bucket_access);
+    LogService(const Runtime& runtime, const Config::Drive& config, size_t drive_index, LogDevice& device,
+               LogMetrics& metrics, StripService& strips, DriveBucketAccess& bucket_access);
 
     void on_message(Channel& channel, const Message& message) override;
     void on_close(Channel& channel, const Status& reason) override;
@@ -81,6 +81,7 @@ private:
     std::deque<Task<>> urgent_lookups_;
     std::deque<Task<>> bulk_lookups_;
     Condition lookup_added_;
+    LogReadPacer read_pacer_;
     FragmentReader urgent_reader_;
     FragmentReader bulk_reader_;
     FreeSpaceEraser eraser_;

@@ -11,14 +11,16 @@ constexpr size_t kMaxResultSize = 32 * kMiB;
 constexpr size_t kMaxUnfinishedFragmentCount = 256 * 1024;
 constexpr size_t kBitmapWordsPerStep = 16;
 // An append waits for the transfer of the reads in flight, and for one step of the thread.
-constexpr size_t kMaxBytesInFlight = 96 * kKiB;
-constexpr size_t kMaxReadsInFlight = 12;
-constexpr size_t kMaxBytesPerStep = 32 * kKiB;
+constexpr size_t kMaxBytesInFlight = 256 * kKiB;
+constexpr size_t kMaxReadsInFlight = 22;
+// A step issues more than the minimum only while the thread's iterations are too long for the paced rate.
+constexpr size_t kMinBytesPerStep = 32 * kKiB;
+constexpr size_t kMaxBytesPerStep = 96 * kKiB;
 constexpr size_t kMaxExtentSize = 64 * kKiB;
 // A read spans a gap when that is cheaper than another operation.
 constexpr size_t kMaxSpannedGap = 4 * kKiB;
 // A polling thread gives up a shared CPU only while it is idle.
-constexpr Duration kSweepStepPause = 60us;
+constexpr Duration kMinSweepStepPause = 40us;
 // The requests for one part of the ring come from several busy threads, so a sweep starts once they stop arriving.
 constexpr Duration kGatherInterval = 8ms;
 constexpr size_t kMaxGatherIntervalCount = 5;
@@ -68,8 +70,8 @@ Task<Result<std::vector<IndexedFragment>>> find_fragments(const FragmentIndex& i
     co_return fragments;
 }
 
-FragmentReader::FragmentReader(Executor& executor, LogDevice& device, LogMetrics& metrics, Order order)
-    : device_(device), metrics_(metrics), order_(order), scope_(executor) {
+FragmentReader::FragmentReader(Executor& executor, LogDevice& device, LogMetrics& metrics, LogReadPacer* pacer)
+    : device_(device), metrics_(metrics), pacer_(pacer), scope_(executor) {
     scope_.spawn(run_reads());
 }
 
@@ -77,11 +79,12 @@ Task<> FragmentReader::wait_for_queue_space() {
     while (unfinished_fragment_count_ >= kMaxUnfinishedFragmentCount) co_await request_finished_.wait();
 }
 
-Future<Buffer> FragmentReader::read_fragments(std::vector<IndexedFragment> fragments) {
+Future<Buffer> FragmentReader::read_fragments(std::vector<IndexedFragment> fragments, bool is_replay) {
     if (fragments.empty()) return make_ready_future(Buffer());
     unfinished_fragment_count_ += fragments.size();
-    const auto request = std::make_shared<Request>(Request{std::move(fragments)});
-    queue_.emplace(order_ == Order::kPosition ? request->fragments.front().location.get_position() : 0, request);
+    unfinished_replay_count_ += is_replay;
+    const auto request = std::make_shared<Request>(Request{std::move(fragments), is_replay});
+    queue_.emplace(pacer_ != nullptr ? request->fragments.front().location.get_position() : 0, request);
     request_added_.notify_all();
     return request->promise.get_future();
 }
@@ -89,8 +92,7 @@ Future<Buffer> FragmentReader::read_fragments(std::vector<IndexedFragment> fragm
 Task<> FragmentReader::run_reads() {
     while (true) {
         if (queue_.empty() && extents_.empty()) co_await wait_for_requests();
-        for (size_t size = 0; size < kMaxBytesPerStep && can_issue_read();) size += issue_read();
-        co_await sleep_for(order_ == Order::kPosition ? kSweepStepPause : 0ns);
+        co_await sleep_for(issue_reads());
         for (size_t size = 0; size < kMaxBytesPerStep && !extents_.empty(); extents_.pop_front()) {
             Extent& extent = extents_.front();
             if (!extent.bytes->is_ready() && can_issue_read()) break;
@@ -104,7 +106,7 @@ Task<> FragmentReader::run_reads() {
 
 Task<> FragmentReader::wait_for_requests() {
     while (queue_.empty()) co_await request_added_.wait();
-    if (order_ == Order::kArrival) co_return;
+    if (pacer_ == nullptr) co_return;
     for (size_t count = 0, queue_size = 0; count < kMaxGatherIntervalCount && queue_size < queue_.size(); ++count) {
         queue_size = queue_.size();
         co_await sleep_for(kGatherInterval);
@@ -115,7 +117,19 @@ bool FragmentReader::can_issue_read() const {
     return !queue_.empty() && in_flight_bytes_ < kMaxBytesInFlight && extents_.size() < kMaxReadsInFlight;
 }
 
-size_t FragmentReader::issue_read() {
+Duration FragmentReader::issue_reads() {
+    const LogReadPacer::LogState log{device_.get_capacity_bytes(), device_.get_used_bytes(),
+                                     device_.get_writer().get_head_position(), unfinished_replay_count_ > 0};
+    Duration delay{};
+    for (size_t size = 0; can_issue_read() && size < (delay > 0ns ? kMinBytesPerStep : kMaxBytesPerStep);) {
+        const Extent& extent = issue_read();
+        size += extent.end - extent.begin;
+        if (pacer_ != nullptr) delay = pacer_->record_read(extent.fragment_bytes, log);
+    }
+    return pacer_ != nullptr ? std::max(delay, kMinSweepStepPause) : 0ns;
+}
+
+const FragmentReader::Extent& FragmentReader::issue_read() {
     Extent& extent = extents_.emplace_back();
     while (!queue_.empty()) {
         Request& request = *queue_.begin()->second;
@@ -129,10 +143,11 @@ size_t FragmentReader::issue_read() {
             break;
         }
         extent.end = std::max(extent.end, end);
+        extent.fragment_bytes += get_fragment_size(fragment.header);
         extent.requests.push_back(queue_.begin()->second);
         if (++request.issued_count == request.fragments.size()) {
             queue_.erase(queue_.begin());
-        } else if (order_ == Order::kPosition) {
+        } else if (pacer_ != nullptr) {
             auto node = queue_.extract(queue_.begin());
             node.key() = request.fragments[request.issued_count].location.get_position();
             queue_.insert(std::move(node));
@@ -142,7 +157,7 @@ size_t FragmentReader::issue_read() {
     in_flight_bytes_ += size;
     metrics_.record_read(size);
     extent.bytes.emplace(start_task(scope_, read_durable_bytes(extent.begin, extent.end)));
-    return size;
+    return extent;
 }
 
 Task<Buffer> FragmentReader::read_durable_bytes(LogPosition begin, LogPosition end) {
@@ -168,6 +183,7 @@ void FragmentReader::finish_fragment(Request& request, const Extent& extent, Byt
     if (request.finished_count == request.fragments.size()) {
         request.promise.set_value(request.result.get_slice(0, request.result_size));
         unfinished_fragment_count_ -= request.fragments.size();
+        unfinished_replay_count_ -= request.is_replay;
         request_finished_.notify_all();
     }
 }

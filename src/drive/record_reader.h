@@ -2,6 +2,7 @@
 #pragma once
 
 #include "drive/log_device.h"
+#include "drive/log_read_pacer.h"
 
 namespace vdarray {
 
@@ -12,22 +13,20 @@ Task<Result<std::vector<IndexedFragment>>> find_fragments(const FragmentIndex& i
 // Serves many requests with a bounded number of bytes in flight on the device.
 class FragmentReader {
 public:
-    enum class Order {
-        kArrival,
-        // One ascending sweep serves all requests. The shards of a worker share ring writes, so they also share reads.
-        kPosition,
-    };
-
-    FragmentReader(Executor& executor, LogDevice& device, LogMetrics& metrics, Order order);
+    // Without `pacer`, requests are served in the order of their arrival. With it, one ascending sweep serves them all:
+    // the shards of a controller share ring writes, so they also share reads.
+    FragmentReader(Executor& executor, LogDevice& device, LogMetrics& metrics, LogReadPacer* pacer = nullptr);
 
     // Bounds the memory of the unfinished requests.
     Task<> wait_for_queue_space();
     // Returns the concatenation of `fragments`, without those that are damaged or have been overwritten.
-    Future<Buffer> read_fragments(std::vector<IndexedFragment> fragments);
+    // `is_replay` is true if they are of an earlier epoch than their reader.
+    Future<Buffer> read_fragments(std::vector<IndexedFragment> fragments, bool is_replay);
 
 private:
     struct Request {
         std::vector<IndexedFragment> fragments;
+        bool is_replay = false;
         size_t issued_count = 0;
         size_t finished_count = 0;
         Buffer result;  // Allocated for the first fragment.
@@ -38,6 +37,7 @@ private:
     struct Extent {
         LogPosition begin = 0;
         LogPosition end = 0;
+        size_t fragment_bytes = 0;
         std::vector<std::shared_ptr<Request>> requests;  // One per fragment in the extent.
         std::optional<Future<Buffer>> bytes;
     };
@@ -45,19 +45,21 @@ private:
     Task<> run_reads();
     Task<> wait_for_requests();
     bool can_issue_read() const;
-    // Returns the size of the read.
-    size_t issue_read();
+    // Returns the delay until the next step.
+    Duration issue_reads();
+    const Extent& issue_read();
     Task<Buffer> read_durable_bytes(LogPosition begin, LogPosition end);
     void finish_fragment(Request& request, const Extent& extent, ByteSpan bytes);
 
     LogDevice& device_;
     LogMetrics& metrics_;
-    const Order order_;
-    // The requests with unissued fragments. The key is the position of the next one, or 0 for Order::kArrival.
+    LogReadPacer* const pacer_;
+    // The requests with unissued fragments. The key is the position of the next one, or 0 without `pacer_`.
     std::multimap<LogPosition, std::shared_ptr<Request>> queue_;
     std::deque<Extent> extents_;
     size_t in_flight_bytes_ = 0;
     size_t unfinished_fragment_count_ = 0;
+    size_t unfinished_replay_count_ = 0;  // Of requests.
     Condition request_added_;
     Condition request_finished_;
     TaskScope scope_;

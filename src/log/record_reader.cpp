@@ -12,6 +12,8 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kHedgeDelay = 200ms;
+// A drive serves bulk reads by their position in its ring, so a fetch can wait behind many others on all its drives.
+constexpr Duration kBulkQueueTimeout = 1s;
 constexpr size_t kHeadersPerFetch = 1024;
 constexpr size_t kConcurrentHeaderFetchCount = 64;  // A busy background thread takes milliseconds per round trip.
 
@@ -96,11 +98,19 @@ struct RecordReader::Fetch {
         return Buffer::allocate(size);
     }
 
-    Duration get_hedge_delay() const { return kHedgeDelay + (bulk != nullptr ? 2 * bulk->reply_latency : 0ns); }
+    // For the pass that began at `start_time`. The first reply of a queued fetch tells a long queue from a slow drive.
+    Instant get_hedge_time(Instant start_time) const {
+        if (is_queued && first_reply_time)
+            return *first_reply_time + std::max(kHedgeDelay, *first_reply_time - start_time);
+        return start_time + (is_queued ? kBulkQueueTimeout : kHedgeDelay) +
+               (bulk != nullptr ? 2 * bulk->reply_latency : 0ns);
+    }
 
     std::vector<Sequence> sequences;
     size_t rotation = 0;
     BulkReadState* bulk = nullptr;
+    bool is_queued = false;
+    std::optional<Instant> first_reply_time;
     std::vector<Entry> entries{sequences.size()};
     std::vector<Record> records{sequences.size()};
     size_t missing_count = sequences.size();
@@ -148,23 +158,29 @@ Task<std::vector<Record>> RecordReader::read_headers(std::vector<Sequence> seque
 }
 
 Task<std::vector<Record>> RecordReader::read_records(std::vector<Sequence> sequences) {
-    return fetch_records<ReadFragments>({std::move(sequences), bulk_ != nullptr ? bulk_->rotation : ++rotation_, bulk_},
+    const bool is_bulk = bulk_ != nullptr;
+    return fetch_records<ReadFragments>({std::move(sequences), is_bulk ? bulk_->rotation : ++rotation_, bulk_, is_bulk},
                                         kDataFragmentCount);
 }
 
 template <typename Request>
 Task<std::vector<Record>> RecordReader::fetch_records(Fetch fetch, size_t copy_count) {
     TaskScope requests(co_await GetExecutor{});
-    for (bool is_first_pass = true; fetch.missing_count > 0; is_first_pass = false) {
-        auto plan = plan_requests(fetch, is_first_pass ? copy_count : kDriveGroupSize);
-        if (!is_first_pass && !is_rule_enabled(Rule::kReadFromOtherHolders)) plan = {};
+    // A queued fetch first replaces only the missing fragments, because further copies would lengthen the queues.
+    const size_t selective_pass_count = fetch.is_queued ? 2 : 1;
+    for (size_t pass = 0; fetch.missing_count > 0; ++pass) {
+        const bool is_selective = pass < selective_pass_count;
+        auto plan = plan_requests(fetch, is_selective ? copy_count : kDriveGroupSize);
+        if (pass > 0 && !is_rule_enabled(Rule::kReadFromOtherHolders)) plan = {};
+        fetch.first_reply_time.reset();
+        fetch.is_queued &= is_selective;
         for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             for (RecordSet& records : plan[slot])
                 requests.spawn(fetch_from_drive<Request>(fetch, slot, std::move(records)));
         }
         const Instant start_time = requests.get_executor().get_time();
-        while (fetch.missing_count > 0 && (requests.get_task_count() > 0 || !is_first_pass)) {
-            const Duration remaining = start_time + fetch.get_hedge_delay() - requests.get_executor().get_time();
+        while (fetch.missing_count > 0 && (requests.get_task_count() > 0 || !is_selective)) {
+            const Duration remaining = fetch.get_hedge_time(start_time) - requests.get_executor().get_time();
             if (remaining <= 0ns) break;
             co_await fetch.answered.wait_for(remaining);
         }
@@ -179,15 +195,17 @@ std::array<std::vector<RecordSet>, kDriveGroupSize> RecordReader::plan_requests(
         if (fetch.request_counts[slot] > 0) idle_slots &= ~get_slot_bit(slot);
     }
     std::array<std::vector<RecordSet>, kDriveGroupSize> plan;
-    std::array<SlotMask, kAllSlots + 1> choices{};
+    // By the number of received fragments, and by the candidates.
+    std::array<std::array<SlotMask, kAllSlots + 1>, kDataFragmentCount> choices{};
     for (size_t index = 0; index < fetch.sequences.size(); ++index) {
         if (fetch.entries[index].is_complete) continue;
         const Sequence sequence = fetch.sequences[index];
         const SlotMask holders = copy_count == kDriveGroupSize ? kAllSlots : holders_.get_slots(sequence);
         const SlotMask candidates = holders & idle_slots & ~fetch.entries[index].received_slots;
         const Epoch epoch = root_.get_assigned_epoch(sequence);
-        SlotMask& chosen = choices[candidates];
-        if (chosen == 0) chosen = choose_slots(candidates, copy_count, fetch.rotation);
+        const size_t received_count = fetch.entries[index].first_fragment ? 1 : 0;
+        SlotMask& chosen = choices[received_count][candidates];
+        if (chosen == 0) chosen = choose_slots(candidates, copy_count - received_count, fetch.rotation);
         for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!has_slot(chosen, slot)) continue;
             if (plan[slot].empty() || plan[slot].back().epoch != epoch) plan[slot].push_back({epoch, {sequence}});
@@ -211,6 +229,7 @@ Task<> RecordReader::fetch_from_drive(Fetch& fetch, size_t slot, RecordSet recor
         co_return;
     }
     if (bulk_ != nullptr) bulk_->reply_latency = clock.get_time() - start_time;
+    if (!fetch.first_reply_time) fetch.first_reply_time = clock.get_time();
     fetch.add_reply(slot, *response);
     records.sequences.visit_values([&](Sequence sequence) {
         Fetch::Entry& entry = fetch.entries[*fetch.find_index(sequence)];

@@ -33,7 +33,7 @@ struct BulkReadState {
     std::vector<Buffer> slabs;  // Unused memory for payloads.
 };
 
-// Asks as few holders as are needed, and every drive if that fails or is slow. Calls retry until they succeed.
+// Asks as few holders as are needed, and more drives if that fails or is slow. Calls retry until they succeed.
 class RecordReader {
 public:
     RecordReader(DriveGroup& drives, RecordSource source, Callback<const ShardPromise&> on_rejection,
