@@ -29,8 +29,12 @@ INHERITED_LOG_BYTES = 19 * GIB // 4  # The backlog fills 67%, and a paused bucke
 TAKEOVER_SETUP = Setup(
     workload={"timeout": "25s"},  # Ends the run if the array cannot hold the backlog.
     # The bucket reaches 42 GiB, because the last restore point stays until the backlog is flushed. Logs of equal size
-    # would not fit in 128 GiB beside it.
-    sizes={"log.device_size": 3 * GIB // 2},
+    # would not fit in 128 GiB beside it. The heap is the default for a controller on its own machine.
+    sizes={
+        "log.device_size": 3 * GIB // 2,
+        "preallocation.controller_memory": 7 * GIB,
+        "preallocation.bucket": 32 * GIB,
+    },
     up_arguments=["--set=injection.upload_wait_controller_mask=1"],
 )
 

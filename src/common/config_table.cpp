@@ -148,7 +148,7 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_size("drive.refill_max_rate", config.drive.refill_max_rate, kKiB, kTiB,
                   "Bytes per second that refill never exceeds. Takes precedence over the minimum."),
         bind_duration("drive.append_latency_target", config.drive.append_latency_target, 1us, 1min,
-                      "Refill and scrub slow down while over 1% of a drive's log appends take longer than this."),
+                      "A drive slows its background transfers while over 1% of its log appends take longer than this."),
         bind_duration("drive.scrub_interval", config.drive.scrub_interval, 1s, 8760h,
                       "Time in which a drive verifies all its local strips and objects once."),
         bind_duration("drive.spare_timeout", config.drive.spare_timeout, 1s, 8760h,

@@ -25,6 +25,13 @@ void take_over_backlog(Script& script, uint64_t size) {
     script.read(script.connect(1, kInheritedShard));
 }
 
+double sum_log_read_bytes(Script& script) {
+    double size = 0;
+    for (const SimulatedDrive& drive : script.scenario.array.drives)
+        size += drive.get_process().get_metrics().get_counter("drive_log_read_bytes_total", "").Value();
+    return size;
+}
+
 void run_steps(std::function<void(Script&)> steps) {
     RunOptions options = make_run_options({.steps = std::move(steps), .shard_count = 2, .log_size = 16 * kMiB});
     options.edit_tunables = [edit = options.edit_tunables](Tunables& tunables) {
@@ -42,6 +49,24 @@ TEST(Replay, BorrowsTheWriteBufferOfTheOtherWorkers) {
         take_over_backlog(script, 1.25 * kWriteBufferSize);
         script.wait_for(2s);
         EXPECT_EQ(get_shard_status(script, kInheritedShard).replay_remaining_bytes, 0U);
+    });
+}
+
+TEST(Replay, AsksNoFurtherDrivesWhileAllQueuesAreLong) {
+    run_steps([](Script& script) {
+        take_over_backlog(script, 4 * kWriteBufferSize);
+        script.wait_for(2s);
+        const double initial_bytes = sum_log_read_bytes(script);
+        const uint64_t remaining_bytes = get_shard_status(script, kInheritedShard).replay_remaining_bytes;
+        script.set_log_latency(300ms);
+        script.set_bucket_reachable(true);
+        for (int count = 0; get_shard_status(script, kInheritedShard).replay_remaining_bytes > 0; ++count) {
+            ASSERT_LT(count, 600) << "the replay has not ended after 60 s";
+            script.wait_for(100ms);
+        }
+        script.wait_for(2s);
+        EXPECT_LT(sum_log_read_bytes(script) - initial_bytes, 1.5 * remaining_bytes);
+        script.set_log_latency(100us);
     });
 }
 
