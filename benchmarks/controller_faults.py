@@ -16,7 +16,7 @@ from local_array import OBJECT_STORE, LocalArray
 from results import Result
 from scenario import EventLog, Request, Scenario
 from store_faults import accumulate_garbage, get_stored_share, get_unflushed_bytes
-from testbed import BLOCK_BYTES, GIB, Setup
+from testbed import BLOCK_BYTES, GIB, MIB, Setup
 
 FAILED_CONTROLLER, SURVIVOR = "controller-0", "controller-1"
 INHERITED_LOG_DRIVES = [f"drive-{index:02}" for index in range(7)]
@@ -26,14 +26,16 @@ REPLAY_TIMEOUT_SECONDS = 30
 BACKLOG_BYTES = 8 * 10**9
 MAX_BACKLOG_PHASE_COUNT = 8
 INHERITED_LOG_BYTES = 19 * GIB // 4  # The backlog fills 67%, and a paused bucket's 15 s at 50,000 writes/s another 12%.
+# The bucket reaches twice the local disks' size, because the last restore point stays until the backlog is flushed. To
+# fit in 128 GiB, the pool has three quarters of the reference size at the same fill, which leaves a replay less space.
 TAKEOVER_SETUP = Setup(
-    workload={"timeout": "25s"},  # Ends the run if the array cannot hold the backlog.
-    # The bucket reaches 42 GiB, because the last restore point stays until the backlog is flushed. Logs of equal size
-    # would not fit in 128 GiB beside it. The heap is the default for a controller on its own machine.
+    workload={"working-set": 6 * GIB, "timeout": "25s"},  # The timeout ends a run whose array cannot hold the backlog.
     sizes={
+        "drive.data_capacity": 1152 * MIB,
         "log.device_size": 3 * GIB // 2,
-        "preallocation.controller_memory": 7 * GIB,
-        "preallocation.bucket": 32 * GIB,
+        "preallocation.local_disk": 1152 * MIB,
+        "preallocation.controller_memory": 7 * GIB,  # The default for a controller on its own machine.
+        "preallocation.bucket": 33 * GIB,
     },
     up_arguments=["--set=injection.upload_wait_controller_mask=1"],
 )
@@ -182,7 +184,7 @@ class Takeover:
             "stored_share": round(get_stored_share(array.get_status()), 2),
         }
         # The controller gets about half of the load in the second before it fails.
-        remaining_bytes = 0.3 * self.rate_share * options["rate"] * BLOCK_BYTES
+        remaining_bytes = 0.45 * self.rate_share * options["rate"] * BLOCK_BYTES
         build_backlog(array, session, BACKLOG_BYTES * request.testbed.scale - remaining_bytes, options)
         return array, session, figures
 

@@ -6,9 +6,9 @@ namespace {
 // Rates are in bytes of fragments per second.
 constexpr uint64_t kMinRate = 32 * kMiB;
 constexpr uint64_t kMaxRate = 640 * kMiB;  // Unless a deadline needs more.
-// A load takes 2 of a record's 5 fragments, and more from each drive if others have failed.
-constexpr double kReadShareOfLog = 0.5;
-constexpr Duration kReplayDeadline = 4s;
+// A load takes 2 of a record's 5 fragments, and no padding.
+constexpr double kReadShareOfLog = 0.4;
+constexpr Duration kReplayDeadline = 5s;
 constexpr Duration kCatchUpDeadline = 30s;
 constexpr double kUrgentLogFill =
     0.5;  // Above it, a catch-up has the deadline of a replay, so that the log never fills.
@@ -23,8 +23,10 @@ Duration LogReadPacer::record_read(uint64_t fragment_bytes, const LogState& log)
     update_append_rate(log.head_position);
     const bool is_urgent = log.is_replaying || log.used_bytes > kUrgentLogFill * log.capacity_bytes;
     const double drained_bytes_per_second = log.used_bytes / ((is_urgent ? kReplayDeadline : kCatchUpDeadline) / 1.0s);
+    // New records are not part of a replay.
+    const double added_bytes_per_second = log.is_replaying ? 0 : appended_bytes_per_second_;
     const uint64_t min_rate =
-        std::max<uint64_t>(kMinRate, kReadShareOfLog * (appended_bytes_per_second_ + drained_bytes_per_second));
+        std::max<uint64_t>(kMinRate, kReadShareOfLog * (added_bytes_per_second + drained_bytes_per_second));
     pacer_.set_rate_limits({min_rate, std::max(min_rate, kMaxRate)});
     return pacer_.record_transfer(fragment_bytes);
 }

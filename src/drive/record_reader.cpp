@@ -15,7 +15,7 @@ constexpr size_t kMaxBytesInFlight = 256 * kKiB;
 constexpr size_t kMaxReadsInFlight = 22;
 // A step issues more than the minimum only while the thread's iterations are too long for the paced rate.
 constexpr size_t kMinBytesPerStep = 32 * kKiB;
-constexpr size_t kMaxBytesPerStep = 96 * kKiB;
+constexpr size_t kMaxBytesPerStep = 64 * kKiB;
 constexpr size_t kMaxExtentSize = 64 * kKiB;
 // A read spans a gap when that is cheaper than another operation.
 constexpr size_t kMaxSpannedGap = 4 * kKiB;

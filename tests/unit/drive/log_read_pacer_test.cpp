@@ -33,24 +33,24 @@ private:
 
 TEST_F(LogReadPacerTest, CatchUpFollowsAppendLatency) {
     EXPECT_NEAR(measure_read_rate(kTimelyLatency), 640, 10);
-    EXPECT_NEAR(measure_read_rate(kLateLatency), 50, 2);
+    EXPECT_NEAR(measure_read_rate(kLateLatency), 40, 2);
     EXPECT_NEAR(measure_read_rate(kTimelyLatency), 640, 10);
 }
 
 TEST_F(LogReadPacerTest, CatchUpIsFasterThanTheAppendsDespiteLateOnes) {
-    EXPECT_NEAR(measure_read_rate(kLateLatency, /*appended_mib_per_second=*/200), 150, 5);
+    EXPECT_NEAR(measure_read_rate(kLateLatency, /*appended_mib_per_second=*/200), 120, 5);
 }
 
 TEST_F(LogReadPacerTest, ReplayMeetsItsDeadlineDespiteLateAppends) {
     log.is_replaying = true;
-    EXPECT_NEAR(measure_read_rate(kLateLatency), 375, 5);
-    log.used_bytes = 8000 * kMiB;
+    EXPECT_NEAR(measure_read_rate(kLateLatency), 240, 5);
+    log.used_bytes = 12500 * kMiB;
     EXPECT_NEAR(measure_read_rate(kLateLatency), 1000, 10);
 }
 
 TEST_F(LogReadPacerTest, CatchUpInAHalfFullLogHasTheDeadlineOfAReplay) {
     log.capacity_bytes = 4 * kGiB;
-    EXPECT_NEAR(measure_read_rate(kLateLatency), 375, 5);
+    EXPECT_NEAR(measure_read_rate(kLateLatency), 240, 5);
 }
 
 class PacedReadTest : public testing::Test, public DriveHarness {
