@@ -42,9 +42,12 @@ TAKEOVER_SETUP = Setup(
 
 
 @functools.cache  # Consecutive scenarios share an array if their setups are equal.
-def make_takeover_setup(log_bytes: int) -> Setup:
-    prepare_devices = functools.partial(prepare_log_files, INHERITED_LOG_DRIVES, log_bytes)
-    return dataclasses.replace(TAKEOVER_SETUP, prepare_devices=prepare_devices)
+def make_takeover_setup(log_bytes: int, up_arguments: tuple[str, ...]) -> Setup:
+    return dataclasses.replace(
+        TAKEOVER_SETUP,
+        up_arguments=[*TAKEOVER_SETUP.up_arguments, *up_arguments],
+        prepare_devices=functools.partial(prepare_log_files, INHERITED_LOG_DRIVES, log_bytes),
+    )
 
 
 def is_taken_over(status: Json) -> bool:
@@ -171,11 +174,12 @@ class Takeover:
     lost_drives: tuple[str, ...] = ()  # Killed at the same time.
     store_pause_seconds: int = 0  # After the failure.
     rate_share: float = 1  # Of the requested rate, after the backlog has been built.
+    up_arguments: tuple[str, ...] = ()
 
     def prepare_backlog(self, request: Request) -> tuple[LocalArray, BenchSession, Json]:
         """Returns with the object store paused."""
         log_bytes = round(INHERITED_LOG_BYTES * request.testbed.scale)
-        array, session = request.acquire_warm_array({}, make_takeover_setup(log_bytes))
+        array, session = request.acquire_warm_array({}, make_takeover_setup(log_bytes, self.up_arguments))
         options = request.make_options({"multipath": True})
         undisturbed = accumulate_garbage(request, array, session)
         array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)

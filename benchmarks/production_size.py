@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from capacity import define_steady_state
-from controller_faults import TAKEOVER_SETUP, UNDISTURBED_SECONDS, define_takeover, make_result
+from controller_faults import UNDISTURBED_SECONDS, Takeover, make_result
 from controller_faults import measure_failback, measure_failover
 from local_array import OBJECT_STORE, is_healthy
 from results import Result
@@ -75,9 +75,8 @@ SCENARIOS = {
         "failover, failback and a power cut with 950,000 strips per drive, at 2,000 writes/s", measure_many_strips
     ),
     "io2": define_steady_state("fill-53 with log devices like io2 volumes", Setup(up_arguments=IO2_ARGUMENTS)),
-    "io2-controller-killed": define_takeover(
+    "io2-controller-killed": Scenario(
         "controller-killed with those devices",
-        signal.SIGKILL,
-        setup=dataclasses.replace(TAKEOVER_SETUP, up_arguments=IO2_ARGUMENTS),
+        Takeover(up_arguments=tuple(IO2_ARGUMENTS)).measure_takeover,
     ),
 }
