@@ -23,9 +23,6 @@ constexpr double kMaxBacklogReserveFraction = 0.13;  // Of the spare space.
 constexpr double kReserveBytesPerPassByte = 2;
 constexpr double kMaxReserveFraction = 0.28;  // Of the spare space.
 
-// A replay flushes only the inherited shards, faster than their passes free space, so the others free space too.
-constexpr double kMaxReplayReserveFraction = 0.65;  // Of the spare space.
-
 // Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kOvercommitGain = 3;
 constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whose live bytes are not known yet.
@@ -101,10 +98,7 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
         std::min(share * reserve_factor * input.mean_pool_unflushed_bytes, kMaxBacklogReserveFraction * spare_bytes),
         kReserveBytesPerPassByte * input.bytes_flushed_during_pass + input.bytes_flushed_during_deletion);
     const double peak_fraction = share * kPeakBytesPerReclaimedByte * get_pass_garbage_fraction(share);
-    const double replay_bytes =
-        std::min(share * pool.controller_backlog.replay_remaining_bytes, kMaxReplayReserveFraction * spare_bytes);
-    return (1 - peak_fraction) * spare_bytes -
-           std::max(replay_bytes, std::min(pipeline_bytes, kMaxReserveFraction * spare_bytes));
+    return (1 - peak_fraction) * spare_bytes - std::min(pipeline_bytes, kMaxReserveFraction * spare_bytes);
 }
 
 double get_pass_garbage_bytes(const CollectionInput& input, double share, double allowance) {

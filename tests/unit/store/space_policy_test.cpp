@@ -46,15 +46,5 @@ TEST(SpacePolicy, ScarceSpaceDelaysPassesInsteadOfShrinkingThem) {
     EXPECT_FALSE(plan_collection(input).has_value());
 }
 
-TEST(SpacePolicy, ShardsWithoutBacklogFreeSpaceForAReplay) {
-    CollectionInput input{.shard = {.stored_bytes = 9 * kPercent, .live_bytes = 15 * kPercent / 2},
-                          .history = {.reclaimable_bytes = 3 * kPercent / 2},
-                          .pool = make_pool(90 * kPercent, 0),
-                          .segment_block_capacity = 1270};
-    EXPECT_FALSE(plan_collection(input).has_value());
-    input.pool.controller_backlog.replay_remaining_bytes = 50 * kPercent;
-    EXPECT_LT(plan_collection(input).value().garbage_allowance, 0.8 * kPercent);
-}
-
 }  // namespace
 }  // namespace vdarray
