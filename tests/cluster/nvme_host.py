@@ -103,16 +103,20 @@ class Association:
         self.admin_queue.sendall(encode_command(ASYNC_EVENT_REQUEST))
 
     def write_data(self, volume_id, data):
-        status, _, _ = self.execute_io_command(encode_write(volume_id, data))
-        assert status == 0, f"the write failed with status {status:#x}"
+        self._send_io_command(encode_write(volume_id, data))
+        receive_result(self.io_queue)
 
     def execute_io_command(self, pdu, transfer_size=0):
-        """Answers notices, as a live host does, until the command completes. Returns as receive_completion does."""
+        """Returns as receive_completion does."""
+        self._send_io_command(pdu)
+        return receive_completion(self.io_queue, transfer_size)
+
+    def _send_io_command(self, pdu):
+        """Answers notices, as a live host does, until the I/O queue has the command's reply."""
         self.io_queue.sendall(pdu)
         while self.wait_for_input() is self.admin_queue:
             receive_result(self.admin_queue)
             self.send_event_request()
-        return receive_completion(self.io_queue, transfer_size)
 
     def read_data(self, volume_id, size, offset):
         self.io_queue.sendall(encode_read(volume_id, size, offset))
