@@ -86,3 +86,22 @@ times on the slower VM. The first run had 1.7 CPUs stolen in `reference`, and th
 
 The gain in the peak is within the noise. Not alternated, and not explained: the stall of `failover` rose from 0.15 s, in one run, to 0.30 s,
 and that of `controller-killed` from 1.9 to 2.3 s.
+
+## After the shared log stream and wide segments
+
+Appends left the workers' connections, so each strip read had its own packets again. With 70% reads at 250,000 requests/s, workers were
+86 to 88% busy and spent 43% of their time in ring submissions. We let a busy worker collect its requests to each drive for 250 us.
+Each cell lists three alternating runs of 1 or 2 s. Latencies are of reads, in ms.
+
+| | No delay: p50; p99 | Every request delayed: p50; p99 |
+|---|---|---|
+| Warm map, 250,000 requests/s | 0.52, 0.54, 0.52; 8.8, 3.6, 4.0 | 0.51, 0.57, 0.50; 6.8, 11, 4.2 |
+| The same, two drives down | 2.1, 2.2, 2.8; 135, 92, 205 | 1.4, 1.9, 1.4; 29, 107, 17 |
+| Cold map, 150,000 requests/s | 0.74, 0.70, 0.76; 2.3, 3.3, 2.6 | 0.95, 1.3, 0.98; 8.9, 4.0, 5.4 |
+| The same, two drives down | 5.1, 3.4, 3.9; 134, 105, 145 | 2.5, 3.4, 5.2; 33, 120, 42 |
+| Cold map, 250,000 requests/s | 10, 11, 15; 121, 118, 166 | 3.3, 14, 3.0; 154, 266, 114 |
+| The same, two drives down | Both fall behind, at 187,000 to 219,000 requests/s | |
+
+A worker sends only about 1,600 reads/s to each of 14 drives, so few requests meet, and a cold read pays the delay twice. Only rebuilds
+therefore start a batch. That variant was not timed by itself. The append threads already send to every drive in each batch interval,
+so the next step is to carry strip reads in their packets.

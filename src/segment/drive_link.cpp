@@ -48,6 +48,11 @@ void DriveLink::report_strip(const StripKey& key) {
     if (get_state() != State::kUnavailable) channel_->send(ReportStrip{key});
 }
 
+void DriveLink::start_request_batch(Duration delay) {
+    const Instant now = executor_.get_time();
+    if (channel_->get_batch_deadline() <= now) channel_->set_batch_deadline(now + delay);
+}
+
 uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment) {
     pending_calls_.emplace_hint(pending_calls_.end(), next_request_id_,
                                 PendingCall{&call, transfer_size, SentPages(std::move(attachment))});

@@ -37,6 +37,8 @@ public:
     Duration get_silence_timeout() const { return silence_timeout_; }
     uint64_t get_pending_bytes() const { return pending_bytes_; }
     void report_strip(const StripKey& key);
+    // Requests without an attachment are sent together after `delay`. Has no effect while an earlier batch is open.
+    void start_request_batch(Duration delay);
 
 private:
     friend class DriveCall;

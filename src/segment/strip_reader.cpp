@@ -16,6 +16,13 @@ namespace {
 constexpr int kHedgeDelayFactor = 5;  // Above the tail of a busy worker, to which each rebuild adds 5 or 12 reads.
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr int kMedianStepDivisor = 16;
+// Under load a client's read waits longer than this for its epoch check, so requests to a drive can share a packet.
+constexpr Duration kRequestBatchDelay = 250us;
+// At longer intervals few reads would find a second request to their drive.
+constexpr Duration kMaxBatchedReadInterval = 125us;
+constexpr uint64_t kMaxBatchedReadSize = 9 * kKiB;  // The reads of one large request must not delay each other.
+constexpr int kReadIntervalSampleCount = 32;
+constexpr Duration kMaxReadIntervalSample = kReadIntervalSampleCount * kMaxBatchedReadInterval;
 // Damage in transit and drives that are briefly unavailable must not be reported as data loss.
 constexpr int kDataLossAttemptCount = 4;
 constexpr int kLimitedAttemptCount = 8;
@@ -188,6 +195,10 @@ private:
         if (link.get_state() == DriveLink::State::kUnavailable) return;
         request_.key = keys_[strip_index];
         ++pending_count_;
+        // In a healthy array the delay costs more than it gains, as a read can need the block map first.
+        const bool is_planned_rebuild = strip_index != read_.strip_index && !calls_[read_.strip_index];
+        if (is_planned_rebuild && size_ <= kMaxBatchedReadSize && reader_.is_batching_requests())
+            link.start_request_batch(kRequestBatchDelay);
         if (strip_index == read_.strip_index) own_start_time_ = executor_.get_time();
         calls_[strip_index].emplace(link, request_, Buffer(), size_, [this, strip_index](std::optional<Buffer> bytes) {
             --pending_count_;
@@ -277,8 +288,11 @@ private:
 StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class)
     : runtime_(runtime),
       links_(links),
+      traffic_class_(traffic_class),
       min_hedge_delay_(traffic_class == TrafficClass::kBulk ? 100ms : Duration(900us)),
       median_latency_(min_hedge_delay_),
+      mean_read_interval_(kMaxReadIntervalSample),
+      last_read_time_(runtime.executor.get_time()),
       hedge_count_(runtime.metrics.get_counter("segment_hedged_reads_total", "Reads whose drive was overdue")),
       parity_read_count_(runtime.metrics.get_counter("segment_parity_reads_total", "Reads rebuilt from other strips")),
       object_read_count_(runtime.metrics.get_counter("segment_object_reads_total", "Reads that used the object store")),
@@ -288,6 +302,9 @@ StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, Traffi
 Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, StripRead read) {
     ReadStrip request{.ranges = std::move(read.ranges)};
     if (request.get_size() == 0) co_return Buffer();
+    if (request.get_size() <= kMaxBatchedReadSize) record_read_start();
+    ++open_read_count_;
+    const absl::Cleanup finish_read = [this] { --open_read_count_; };
     int data_loss_count = 0;
     int failure_count = 0;
     for (Backoff backoff(runtime_.random, 20ms, 500ms);; co_await backoff.wait()) {
@@ -303,6 +320,17 @@ Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, 
                          get_message(result.status()));
         }
     }
+}
+
+void StripReader::record_read_start() {
+    const Instant now = runtime_.executor.get_time();
+    const Duration interval = std::min(now - std::exchange(last_read_time_, now), kMaxReadIntervalSample);
+    mean_read_interval_ += (interval - mean_read_interval_) / kReadIntervalSampleCount;
+}
+
+bool StripReader::is_batching_requests() const {
+    return traffic_class_ != TrafficClass::kBulk && open_read_count_ > 1 &&
+           mean_read_interval_ < kMaxBatchedReadInterval;
 }
 
 Duration StripReader::get_hedge_delay(uint64_t size) const {

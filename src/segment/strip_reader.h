@@ -20,13 +20,19 @@ private:
     // How long a read of `size` bytes waits for its own drive before it asks the others.
     Duration get_hedge_delay(uint64_t size) const;
     void record_latency(Duration latency, uint64_t size);
+    void record_read_start();
+    bool is_batching_requests() const;
 
     Runtime runtime_;
     const DriveLinks& links_;
+    const TrafficClass traffic_class_;
     const Duration min_hedge_delay_;
-    // A running estimate over all drives. Unlike a mean, it ignores a few slow drives, and follows general overload.
     size_t object_hedge_count_ = 0;  // Attempts that read the other objects although their own may be valid.
+    // A running estimate over all drives. Unlike a mean, it ignores a few slow drives, and follows general overload.
     Duration median_latency_;
+    size_t open_read_count_ = 0;
+    Duration mean_read_interval_;
+    Instant last_read_time_;
     Throttle warning_throttle_;
     prometheus::Counter& hedge_count_;
     prometheus::Counter& parity_read_count_;

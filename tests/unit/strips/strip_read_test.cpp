@@ -36,6 +36,31 @@ TEST_F(StripReadTest, HealthyReadUsesOneDrive) {
     EXPECT_EQ(get_object_read_count(), 0);
 }
 
+TEST_F(StripReadTest, FrequentRebuildsSharePacketsAndSerialOnesDoNot) {
+    constexpr size_t kReadCount = 2000;
+    crash_drive(keys[0].drive);
+    simulation.run_for(100ms);
+    const auto count_packets = [&] {
+        return simulation.get_network().count_packets("controller", config.drives[keys[1].drive].host);
+    };
+    TaskScope scope(get_executor());
+    size_t success_count = 0;
+    const uint64_t initial_packet_count = count_packets();
+    for (size_t index = 0; index < kReadCount; ++index) {
+        scope.spawn(
+            forward_result(start_read(0, 0), [&](const Result<Buffer>& bytes) { success_count += bytes.ok(); }));
+        simulation.run_for(40us);
+    }
+    ASSERT_TRUE(simulation.run_until([&] { return success_count == kReadCount; }, 1s));
+    EXPECT_LT(count_packets() - initial_packet_count, kReadCount / 3);
+
+    // The mean interval is still short, but a read that is alone must be sent at once.
+    const uint64_t idle_packet_count = count_packets();
+    scope.spawn(forward_result(start_read(0, 0), [](const Result<Buffer>&) {}));
+    simulation.run_for(20us);
+    EXPECT_GT(count_packets(), idle_packet_count);
+}
+
 TEST_F(StripReadTest, ManyRangesAreConcatenatedFromEverySource) {
     std::vector<ByteRange> ranges{{9000, 10}};
     for (uint32_t offset = 0; offset < 16000; offset += 40) ranges.push_back({offset, offset % 80 == 0 ? 40U : 25U});
