@@ -1,6 +1,6 @@
 # Reads stop in a bucket outage with two failed drives, after a third was late
 
-- **Found by** an independent model tester of the core. Open.
+- **Found by** an independent model tester of the core. Fixed with [local checkpoints](local-checkpoints.md).
 - **Symptom.** A drive paused for 0.8 s during flushes, and the bucket failed before its refill. After two other drives of its drive group failed,
   reads of those segments waited for the bucket. Nothing is lost.
 - **Cause.** The controller uploads the strips of a late drive itself, and refill reads only objects. Nothing rebuilds a strip from the other six drives.

@@ -1,6 +1,6 @@
 # Reads stop in a bucket outage with every node up
 
-- **Found by** an independent model tester of the core, once. Open.
+- **Found by** an independent model tester of the core, once. Fixed with [local checkpoints](local-checkpoints.md).
 - **Symptom.** After a period of hung bucket requests, the bucket was paused for 36 s. Some reads of one shard got no reply, while its
   other reads succeeded. Nothing was lost.
 - **Cause.** That of [a bypassed strip](bypassed-strip-stops-reads.md), without a failed drive. A drive answers a write or deletion only after

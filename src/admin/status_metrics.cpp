@@ -47,7 +47,7 @@ constexpr StatusGauge kNodeGauges[] = {
 constexpr StatusGauge kControllerGauges[] = {
     {"controller_late_percentage", "/late_percentage", "How often its network or CPUs delay the controller."},
     {"controller_shards", "/shard_count", "Shards that the controller owns."},
-    {"controller_unflushed_bytes", "/unflushed_bytes", "Acknowledged writes that are only in the log."},
+    {"controller_unflushed_bytes", "/unflushed_bytes", "Acknowledged writes that the bucket lacks."},
 };
 constexpr StatusGauge kDriveGauges[] = {
     {"drive_log_used_bytes", "/log_used_bytes", "Used space on the log device."},

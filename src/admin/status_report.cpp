@@ -25,7 +25,9 @@ Json get_owner_name(const Config& config, const ShardStatus& shard) {
 
 uint64_t sum_unflushed_bytes(const ArrayStatus& status, ControllerIndex owner) {
     uint64_t total = 0;
-    for (const ShardStatus& shard : status.shards) total += shard.owner == owner ? shard.usage.unflushed_bytes : 0;
+    for (const ShardStatus& shard : status.shards) {
+        if (shard.owner == owner) total += shard.usage.unflushed_bytes + shard.unuploaded_bytes;
+    }
     return total;
 }
 
@@ -36,8 +38,11 @@ Json describe_bucket_access(const ObjectStoreStatus& status) {
 Json describe_controller(const Config& config, const ArrayStatus& status, ControllerIndex index) {
     const ControllerNodeConfig& node = config.controllers[index];
     uint64_t replay_remaining_bytes = 0;
+    uint64_t unuploaded_bytes = 0;
     for (const ShardStatus& shard : status.shards) {
-        if (shard.owner == index) replay_remaining_bytes += shard.replay_remaining_bytes;
+        if (shard.owner != index) continue;
+        replay_remaining_bytes += shard.replay_remaining_bytes;
+        unuploaded_bytes += shard.unuploaded_bytes;
     }
     return {{"name", node.name},
             {"state", get_name(status.controllers[index].state)},
@@ -46,6 +51,7 @@ Json describe_controller(const Config& config, const ArrayStatus& status, Contro
             {"is_leader", status.controllers[index].is_leader},
             {"shard_count", std::ranges::count(status.shards, index, &ShardStatus::owner)},
             {"unflushed_bytes", sum_unflushed_bytes(status, index)},
+            {"unuploaded_bytes", unuploaded_bytes},
             {"replay_remaining_bytes", replay_remaining_bytes},
             {"object_store", describe_bucket_access(status.controllers[index].object_store)},
             {"late_percentage", status.controllers[index].late_percentage},
@@ -129,7 +135,7 @@ Json describe_shard(const Config& config, const ShardStatus& shard) {
             {"epoch", shard.epoch.get_counter()},
             {"log_drive_group", shard.log_drive_group},
             {"live_member_count", std::popcount(shard.live_member_mask)},
-            {"unflushed_bytes", shard.usage.unflushed_bytes},
+            {"unflushed_bytes", shard.usage.unflushed_bytes + shard.unuploaded_bytes},
             {"live_bytes", shard.usage.live_bytes},
             {"stored_bytes", shard.usage.stored_bytes},
             {"backpressure", shard.backpressure},

@@ -55,6 +55,7 @@ struct ShardStatus {
     SpaceUsage usage;
     std::vector<VolumeUsage> volumes;  // See StoreStatus.
     uint64_t replay_remaining_bytes = 0;
+    uint64_t unuploaded_bytes = 0;  // See StoreStatus. Not a part of `usage.unflushed_bytes`.
     Duration oldest_unflushed_age{};
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
     double write_buffer_fill = 0;
@@ -93,7 +94,7 @@ struct ShardStatus {
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
                           holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
                           snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots, vacated_slot_mask,
-                          replica)
+                          replica, unuploaded_bytes)
 };
 
 struct ControllerStatus {

@@ -10,12 +10,6 @@ constexpr size_t kInitialWindowCapacity = 16;
 // A longer run of missing sequences starts another HeldRecords, so that a bitmap's size follows what is held.
 constexpr Sequence kMaxReportedGap = 4096;
 
-// Returns the bits, counted from `first_sequence`, that stand for sequences of at least `bound`.
-uint64_t get_mask_from(Sequence first_sequence, Sequence bound) {
-    if (bound <= first_sequence) return ~uint64_t{0};
-    return bound - first_sequence >= 64 ? 0 : ~uint64_t{0} << (bound - first_sequence);
-}
-
 }  // namespace
 
 void FragmentIndex::Window::insert_fragment(const IndexedFragment& fragment) {
@@ -74,19 +68,17 @@ std::vector<HeldRecords> FragmentIndex::get_held_records() const {
     return held;
 }
 
-uint64_t FragmentIndex::get_retained_mask(const WindowKey& key, const Root& root) {
-    const auto [epoch, first_sequence] = key;
-    const uint64_t unflushed_mask = get_mask_from(first_sequence, root.checkpoint.flushed_sequence + 1);
-    if (epoch >= root.epoch) return unflushed_mask;
-    uint64_t assigned_mask = 0;
-    for (const EpochRange& range : root.ranges) {
-        const uint64_t range_mask = get_mask_from(first_sequence, range.first_sequence);
-        assigned_mask = range.epoch == epoch ? assigned_mask | range_mask : assigned_mask & ~range_mask;
+void FragmentIndex::evict_fragments(const WindowKey& key, const Window& window, uint64_t mask,
+                                    EvictedRecords& evicted) {
+    if (mask == 0) return;
+    EvictedRecords::Span span;
+    for (const IndexedFragment& fragment : window.fragments) {
+        if ((get_bit(fragment.header.sequence) & mask) != 0) span.add_span(fragment.get_span());
     }
-    return unflushed_mask & assigned_mask;
+    evicted.add_records(key.first, key.second, mask, span);
 }
 
-Task<> FragmentIndex::trim_records(const Root& root) {
+Task<> FragmentIndex::trim_records(const Root& root, const Sequence& eviction_sequence, EvictedRecords* evicted) {
     oldest_retained_position_ = kNoPosition;
     const bool has_only_assigned_records = std::exchange(checked_epoch_, root.epoch) == root.epoch;
     auto window = windows_.begin();
@@ -96,7 +88,13 @@ Task<> FragmentIndex::trim_records(const Root& root) {
             co_await sleep_for(0ns);
             window = windows_.find(key);
         }
-        window->second.retain_fragments(get_retained_mask(window->first, root));
+        const auto [epoch, first_sequence] = window->first;
+        const uint64_t needed_mask = get_retained_mask(epoch, first_sequence, root, root.checkpoint.flushed_sequence);
+        const uint64_t retained_mask = needed_mask & get_retained_mask(epoch, first_sequence, root, eviction_sequence);
+        if (evicted != nullptr)
+            evict_fragments(window->first, window->second, window->second.mask & needed_mask & ~retained_mask,
+                            *evicted);
+        window->second.retain_fragments(retained_mask);
         oldest_retained_position_ = std::min(oldest_retained_position_, window->second.oldest_position);
         // Only a prefix is flushed, and a backlog has thousands of further windows.
         if (has_only_assigned_records && window->second.precedes_later_windows) break;

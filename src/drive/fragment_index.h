@@ -2,13 +2,15 @@
 
 #include <absl/container/btree_map.h>
 
-#include <limits>
-
-#include "drive/log_ring.h"
+#include "drive/evicted_records.h"
 
 namespace vdarray {
 
 struct IndexedFragment {
+    EvictedRecords::Span get_span() const {
+        return {location.write_position, location.write_position, header.get_commit_sequence()};
+    }
+
     RecordHeader header;
     FragmentLocation location;
 };
@@ -16,7 +18,8 @@ struct IndexedFragment {
 // The fragments of one shard that a log device holds, in windows of 64 consecutive sequences of one epoch.
 class FragmentIndex {
 public:
-    static constexpr LogPosition kNoPosition = std::numeric_limits<LogPosition>::max();
+    static constexpr LogPosition kNoPosition = EvictedRecords::kNoPosition;
+    static constexpr Sequence kNoEviction = 0;
 
     // The result is valid until the index changes.
     const IndexedFragment* find_fragment(Epoch epoch, Sequence sequence) const;
@@ -26,7 +29,9 @@ public:
 
     // Removes the records that `root` has flushed, and those of earlier epochs that it does not assign. Yields to the
     // executor between steps. At most one call may be in progress.
-    Task<> trim_records(const Root& root);
+    // Also removes the records up to `eviction_sequence`, which may fall between steps, and adds them to `evicted`.
+    Task<> trim_records(const Root& root, const Sequence& eviction_sequence = kNoEviction,
+                        EvictedRecords* evicted = nullptr);
     // No fragment lies in an earlier write. kNoPosition if the index is empty.
     LogPosition get_oldest_position() const { return oldest_position_; }
 
@@ -48,7 +53,7 @@ private:
 
     static WindowKey get_key(Epoch epoch, Sequence sequence) { return {epoch, sequence - sequence % kWindowLength}; }
     static uint64_t get_bit(Sequence sequence) { return uint64_t{1} << sequence % kWindowLength; }
-    static uint64_t get_retained_mask(const WindowKey& key, const Root& root);
+    static void evict_fragments(const WindowKey& key, const Window& window, uint64_t mask, EvictedRecords& evicted);
 
     absl::btree_map<WindowKey, Window> windows_;
     Epoch checked_epoch_;  // Roots of this epoch assign all the fragments of earlier epochs.

@@ -40,8 +40,14 @@ LiveSets::Difference LiveSets::apply_pending_changes(ShardSet& set, SegmentId fl
         }
     }
     for (const auto& [segment, size] : std::exchange(set.pending_changes, {})) {
-        const bool is_changed = size == 0 ? set.strips.erase(segment) > 0
-                                          : set.strips.try_emplace(segment, LiveStrip{size, generation_}).second;
+        const auto strip = set.strips.find(segment);
+        const uint32_t old_size = strip == set.strips.end() ? 0 : strip->second.size;
+        const bool is_changed = size != old_size;
+        if (size == 0) {
+            set.strips.erase(segment);
+        } else if (is_changed) {
+            set.strips[segment] = {size, generation_};
+        }
         if (is_changed) difference.segments.push_back(segment);
         set.omitted_segments.erase(segment);
     }
@@ -60,7 +66,8 @@ std::optional<uint32_t> LiveSets::get_live_size(const StripKey& key) const {
     const auto set = shards_.find(key.shard);
     if (set == shards_.end()) return std::nullopt;
     const auto strip = set->second.strips.find(key.segment);
-    return strip == set->second.strips.end() ? std::nullopt : std::optional(strip->second.size);
+    return strip == set->second.strips.end() || strip->second.is_retained() ? std::nullopt
+                                                                            : std::optional(strip->second.size);
 }
 
 bool LiveSets::is_dead(const StripKey& key) const {
@@ -79,7 +86,10 @@ uint64_t LiveSets::get_update_count(ShardId shard) const {
 std::map<ShardId, SegmentId> LiveSets::get_floors() const {
     std::map<ShardId, SegmentId> floors;
     for (const auto& [shard, set] : shards_) {
-        if (set.floor) floors[shard] = *set.floor;
+        if (!set.floor) continue;
+        const auto strip =
+            std::ranges::find_if(set.strips, [](const auto& entry) { return entry.second.is_retained(); });
+        floors[shard] = strip == set.strips.end() ? *set.floor : std::min(*set.floor, strip->first);
     }
     return floors;
 }
@@ -93,7 +103,8 @@ std::vector<StripEntry> LiveSets::list_strips(const StripKey& previous, const St
         for (; strip != strips.end(); ++strip) {
             const StripKey key{previous.array_id, previous.drive, set->first, strip->first};
             if (key > last) return entries;
-            if (strip->second.generation <= generation) entries.push_back({key, strip->second.size});
+            if (strip->second.generation <= generation && !strip->second.is_retained())
+                entries.push_back({key, strip->second.size});
         }
     }
     return entries;

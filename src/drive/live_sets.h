@@ -29,6 +29,7 @@ public:
     bool is_dead(const StripKey& key) const;
     // True once every shard's set has arrived.
     bool is_complete() const { return received_count_ > 0 && received_count_ >= shard_count_; }
+    // Each strip below the floor of its shard is live or dead.
     std::map<ShardId, SegmentId> get_floors() const;
     // Returns the number of whole updates that have continued a stream of `shard`, including those without a change.
     uint64_t get_update_count(ShardId shard) const;
@@ -43,6 +44,8 @@ public:
 
 private:
     struct LiveStrip {
+        bool is_retained() const { return size == LiveSetChange::kRetainedSize; }
+
         uint32_t size = 0;
         uint32_t generation = 0;
     };

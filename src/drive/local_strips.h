@@ -22,7 +22,8 @@ public:
     Task<Status> write_strip(StripKey key, Buffer strip);
     // Moves the strip from the overflow to the disk, if it is there and fits.
     Task<> store_overflow_strip(StripKey key);
-    // These two need no lock.
+    // These three need no lock.
+    void add_overflow_strip(const StripKey& key, ByteSpan strip) { overflow_.add_strip(key, strip); }
     const OverflowStrips& get_overflow() const { return overflow_; }
     void remove_dead_overflow_strips();
     // Gives kNotFound if there is no local copy, and kDataLoss if it is damaged.

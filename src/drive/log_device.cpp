@@ -15,6 +15,7 @@ constexpr Duration kPositionStoreInterval = 1s;
 // Bounds the memory of fragments that wait for a slow device.
 constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 constexpr uint64_t kMaxReserveDivisor = 4;
+constexpr size_t kReservedWindowCount = 3;  // One for the owner, and the others for takeovers.
 constexpr uint64_t kFlushThresholdDivisor = 4;
 constexpr size_t kMaxLostFragmentHeadersSize = 8 * kMiB;  // Half of the largest reply.
 
@@ -132,7 +133,8 @@ Task<Status> LogDevice::recover(Random& random) {
 
     const RecoveredRing ring =
         co_await recover_ring(ring_, superblock_, [this](const RecordHeader& header, FragmentLocation location) {
-            get_shard(header.shard).index.insert_fragment({header, location});
+            Shard& shard = get_shard(header.shard);
+            shard.index.recover_fragment({header, location}, shard.metadata.root);
         });
     for (const RecordHeader& header : ring.salvaged_headers) get_shard(header.shard).salvaged_headers.push_back(header);
     superblock_.boot_position = ring.head_position;
@@ -351,16 +353,19 @@ bool LogDevice::needs_fragment(const RecordHeader& header) {
     return !is_flushed && shard.index.find_fragment(header.epoch, header.sequence) == nullptr;
 }
 
-bool LogDevice::has_space(uint64_t fragments_size, bool can_use_reserve) const {
+bool LogDevice::has_space(uint64_t fragments_size, const Append& request) const {
     if (fragments_size == 0) return true;
-    if (can_use_reserve) return get_used_bytes() + LogWriter::get_required_space(fragments_size) <= ring_.get_size();
-    return get_used_bytes() + LogWriter::get_required_space(fragments_size) <= get_capacity_bytes() &&
+    const uint64_t size = get_used_bytes() + LogWriter::get_required_space(fragments_size);
+    if (request.repair_epoch) return size <= ring_.get_size();
+    // The rest of the reserve is never lent, so that a takeover can repair the tail without the bucket.
+    if (request.may_use_reserve) return size <= get_capacity_bytes() + get_reserve_size(1);
+    return size <= get_capacity_bytes() &&
            writer_->get_head_position() - writer_->get_durable_position() < kMaxUnwrittenBytes;
 }
 
 LogPosition LogDevice::store_fragment(const FragmentView& fragment) {
     const RecordHeader& header = fragment.header.record;
-    FragmentIndex& index = get_shard(header.shard).index;
+    ShardIndex& index = get_shard(header.shard).index;
     if (needs_fragment(header)) {
         const FragmentLocation location = writer_->append_fragment(fragment);
         index.insert_fragment({header, location});
@@ -411,10 +416,12 @@ Task<> LogDevice::store_positions_periodically() {
     }
 }
 
-uint64_t LogDevice::get_capacity_bytes() const {
-    const uint64_t reserve = superblock_.shards.size() * LogWriter::get_required_space(kMaxUncommittedFragmentBytes);
-    return ring_.get_size() - std::min(reserve, ring_.get_size() / kMaxReserveDivisor);
+uint64_t LogDevice::get_reserve_size(size_t window_count) const {
+    const uint64_t size = superblock_.shards.size() * LogWriter::get_required_space(kMaxUncommittedFragmentBytes);
+    return std::min(window_count * size, ring_.get_size() / kMaxReserveDivisor);
 }
+
+uint64_t LogDevice::get_capacity_bytes() const { return ring_.get_size() - get_reserve_size(kReservedWindowCount); }
 
 std::vector<ShardId> LogDevice::get_shards_to_flush() const {
     const LogPosition head_position = writer_->get_head_position();

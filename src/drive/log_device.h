@@ -4,9 +4,9 @@
 #include <map>
 
 #include "drive/device_lease.h"
-#include "drive/fragment_index.h"
 #include "drive/log_writer.h"
 #include "drive/mirrored_value.h"
+#include "drive/shard_index.h"
 #include "io/random.h"
 
 namespace vdarray {
@@ -56,12 +56,12 @@ public:
     // Returns once a write that was issued after the call is durable. Needs no space in the ring.
     Task<> probe_writes() { return stored_superblock_.wait_until_durable(store_superblock()); }
 
-    const FragmentIndex& get_index(ShardId shard) { return get_shard(shard).index; }
+    ShardIndex& get_index(ShardId shard) { return get_shard(shard).index; }
     // See Fence::Reply::lost_fragment_headers.
     Bytes encode_lost_fragment_headers(ShardId id);
-    // False if the device holds the record, or if a committed root has flushed it.
+    // False if the index has the record, or if a committed root has flushed it.
     bool needs_fragment(const RecordHeader& header);
-    bool has_space(uint64_t fragments_size, bool can_use_reserve) const;
+    bool has_space(uint64_t fragments_size, const Append& request) const;
     // Appends `fragment` if needs_fragment(). Returns the position of the write that must complete before the fragment
     // is acknowledged, or FragmentIndex::kNoPosition.
     LogPosition store_fragment(const FragmentView& fragment);
@@ -91,12 +91,14 @@ public:
 private:
     struct Shard {
         Shard(Executor& executor, FailStopDisk& disk, ShardId id)
-            : metadata{.promise = {.shard = id}}, stored_metadata(executor, disk, get_shard_region(id)) {}
+            : metadata{.promise = {.shard = id}},
+              stored_metadata(executor, disk, get_shard_region(id)),
+              index(disk.get_size()) {}
 
         ShardMetadata metadata;
         MirroredValue stored_metadata;
         std::optional<MirroredValue::Generation> listing_generation;  // Of the first superblock that lists the shard.
-        FragmentIndex index;
+        ShardIndex index;
         std::vector<RecordHeader> salvaged_headers;  // See RecoveredRing.
         std::shared_ptr<const Root> committed_root;  // The latest that was passed to trim_shard() in this boot.
         bool is_trimming = false;
@@ -116,6 +118,8 @@ private:
     // Returns true if it has formatted the device.
     bool apply_next_slot(uint16_t drive_index, Random& random);
     MirroredValue::Generation store_superblock();
+    // The space for one window of uncommitted records of each shard, `window_count` times.
+    uint64_t get_reserve_size(size_t window_count) const;
     Task<> run_trim(ShardId id);
     Task<> store_positions();
     Task<> store_positions_periodically();

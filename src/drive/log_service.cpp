@@ -162,7 +162,7 @@ void LogService::handle_append(Channel& channel, const Message& message) {
     if (const Status status = select_fragments(*request, message.attachment, reply.rejections); !status.ok()) {
         return close_with_warning(channel, status);
     }
-    if (!has_space_for_selected(message.attachment.size(), request->repair_epoch || request->may_use_reserve)) {
+    if (!has_space_for_selected(message.attachment.size(), *request)) {
         metrics_.full_refusals.Increment();
         device_.request_flush();
         reply.is_log_full = true;
@@ -215,13 +215,13 @@ Status LogService::select_fragments(const Append& request, ByteSpan input, std::
     return {};
 }
 
-bool LogService::has_space_for_selected(size_t attachment_size, bool can_use_reserve) {
-    if (device_.has_space(attachment_size, can_use_reserve)) return true;
+bool LogService::has_space_for_selected(size_t attachment_size, const Append& request) {
+    if (device_.has_space(attachment_size, request)) return true;
     size_t needed_size = 0;
     for (const FragmentView& fragment : selected_fragments_) {
         if (device_.needs_fragment(fragment.header.record)) needed_size += fragment.bytes.size();
     }
-    return device_.has_space(needed_size, can_use_reserve);
+    return device_.has_space(needed_size, request);
 }
 
 void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
@@ -349,6 +349,12 @@ template <MessageType Type>
 void LogService::handle_request(Caller caller, ReadRecords<Type> request) {
     if (const auto rejection = check_epoch(request.owner.shard, request.owner.epoch)) {
         return caller.send_reply(typename ReadRecords<Type>::Reply{rejection});
+    }
+    const ShardEpoch owner = request.owner;
+    if (const LogPosition position = device_.get_index(owner.shard).prepare_read(owner.epoch, request.records)) {
+        return pending_replies_.spawn(
+            forward_result(index_loader_.load_records(owner.shard, position),
+                           [this, caller, request](Unit) { handle_request(caller, request); }));
     }
     std::deque<Task<>>& lookups = request.is_bulk ? bulk_lookups_ : urgent_lookups_;
     lookups.push_back(look_up_records(std::move(caller), std::move(request)));

@@ -2,6 +2,7 @@
 
 #include "drive/drive_bucket_access.h"
 #include "drive/free_space_eraser.h"
+#include "drive/index_loader.h"
 #include "drive/log_device.h"
 #include "drive/record_reader.h"
 #include "drive/strip_service.h"
@@ -53,7 +54,7 @@ private:
     void handle_append(Channel& channel, const Message& message);
     void complete_append(const Caller& caller, const Append::Reply& reply, Instant arrival_time);
     Status select_fragments(const Append& request, ByteSpan input, std::vector<ShardPromise>& rejections);
-    bool has_space_for_selected(size_t attachment_size, bool can_use_reserve);
+    bool has_space_for_selected(size_t attachment_size, const Append& request);
 
     // Returns the shard's promise if `epoch` is below it.
     std::optional<ShardPromise> check_epoch(ShardId shard, Epoch epoch);
@@ -82,6 +83,7 @@ private:
     std::deque<Task<>> bulk_lookups_;
     Condition lookup_added_;
     LogReadPacer read_pacer_;
+    IndexLoader index_loader_{executor_, device_};
     FragmentReader urgent_reader_;
     FragmentReader bulk_reader_;
     FreeSpaceEraser eraser_;

@@ -26,7 +26,7 @@ constexpr Duration kGatherInterval = 8ms;
 constexpr size_t kMaxGatherIntervalCount = 5;
 
 // Calls `visitor` with each indexed fragment of `records`, and stops if it returns false.
-Task<bool> visit_fragments(const FragmentIndex& index, const RecordSet& records,
+Task<bool> visit_fragments(const ShardIndex& index, const RecordSet& records,
                            absl::FunctionRef<bool(const IndexedFragment&)> visitor) {
     bool is_stopped = false;
     for (size_t word_index = 0; word_index < records.sequences.words.size() && !is_stopped; ++word_index) {
@@ -45,7 +45,7 @@ Status make_size_error() {
 
 }  // namespace
 
-Task<Result<Buffer>> read_headers(const FragmentIndex& index, const RecordSet& records) {
+Task<Result<Buffer>> read_headers(const ShardIndex& index, const RecordSet& records) {
     const size_t requested_count = records.sequences.count_values();
     if (requested_count * sizeof(RecordHeader) > kMaxResultSize) co_return make_size_error();
     const Buffer result = Buffer::allocate(requested_count * sizeof(RecordHeader));
@@ -58,7 +58,7 @@ Task<Result<Buffer>> read_headers(const FragmentIndex& index, const RecordSet& r
     co_return result.get_slice(0, output - result.data());
 }
 
-Task<Result<std::vector<IndexedFragment>>> find_fragments(const FragmentIndex& index, const RecordSet& records) {
+Task<Result<std::vector<IndexedFragment>>> find_fragments(const ShardIndex& index, const RecordSet& records) {
     std::vector<IndexedFragment> fragments;
     size_t total_size = 0;
     const auto add_fragment = [&](const IndexedFragment& fragment) {

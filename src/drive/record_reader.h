@@ -7,8 +7,8 @@
 namespace vdarray {
 
 // These two omit the records that `index` lacks, and fail if the reply would exceed 32 MiB. The order is ascending.
-Task<Result<Buffer>> read_headers(const FragmentIndex& index, const RecordSet& records);
-Task<Result<std::vector<IndexedFragment>>> find_fragments(const FragmentIndex& index, const RecordSet& records);
+Task<Result<Buffer>> read_headers(const ShardIndex& index, const RecordSet& records);
+Task<Result<std::vector<IndexedFragment>>> find_fragments(const ShardIndex& index, const RecordSet& records);
 
 // Serves many requests with a bounded number of bytes in flight on the device.
 class FragmentReader {

@@ -212,6 +212,14 @@ const typename Map::value_type* StripIndex::find_next_unlocked(const Map& strips
     return nullptr;
 }
 
+std::vector<StripEntry> StripIndex::list_last_missing(const StripKey& key, size_t max_count) const {
+    std::vector<StripEntry> strips;
+    auto strip = std::make_reverse_iterator(missing_.upper_bound({key.array_id, key.drive, key.shard, kMaxSegmentId}));
+    for (; strip != missing_.rend() && strip->first.shard == key.shard && strips.size() < max_count; ++strip)
+        strips.push_back({strip->first, strip->second});
+    return strips;
+}
+
 StripKey StripIndex::find_last_stored_in_shard(const StripKey& key) const {
     const auto end = stored_.upper_bound({key.array_id, key.drive, key.shard, kMaxSegmentId});
     return end == stored_.begin() ? key : std::max(key, std::prev(end)->first);

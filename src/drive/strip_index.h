@@ -52,6 +52,10 @@ public:
     void set_missing(const StripKey& key, uint32_t size);
     void erase(const StripKey& key);
     std::optional<uint32_t> get_stored_size(const StripKey& key) const;
+    // 0 unless the strip is stored, and has not failed a verification since.
+    uint32_t get_valid_size(const StripKey& key) const {
+        return invalid_local_copies_.contains(key) ? 0 : get_stored_size(key).value_or(0);
+    }
     bool is_missing(const StripKey& key) const { return missing_.contains(key); }
 
     LiveSets& get_live_sets() { return live_sets_; }
@@ -97,6 +101,8 @@ public:
 
     // Returns the missing strips, and the stored ones if `includes_stored`.
     std::vector<StripEntry> list_strips(bool includes_stored) const;
+    // Returns at most `max_count` missing strips of the shard of `key`, in descending order.
+    std::vector<StripEntry> list_last_missing(const StripKey& key, size_t max_count) const;
     // Returns the last stored strip of the shard of `key`, or `key` if none follows it.
     StripKey find_last_stored_in_shard(const StripKey& key) const;
     // Each returns the first unlocked strip after `previous`, wrapping around at the end.

@@ -2,11 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/checksum.h"
-#include "common/erasure_code.h"
 #include "common/mutation.h"
 #include "format/strip.h"
 #include "segment/restore_source.h"
+#include "segment/strip_rebuild.h"
 
 namespace vdarray {
 namespace {
@@ -63,25 +62,17 @@ Task<Result<Buffer>> StripRepair::download_sibling(StripKey key) {
 
 Task<Result<Buffer>> StripRepair::rebuild_from_siblings(StripKey key) {
     const size_t data_strip_count = key.segment.get_data_strip_count();
-    std::vector<Buffer> siblings;
-    std::vector<ErasureCode::Piece> inputs;
+    std::vector<IndexedStrip> siblings;
     Status error = make_error(StatusCode::kDataLoss, "fewer than {} other objects are valid", data_strip_count);
     for (const StripKey& sibling : get_segment_keys(key)) {
-        if (sibling == key || inputs.size() == data_strip_count) continue;
+        if (sibling == key || siblings.size() == data_strip_count) continue;
         Result<Buffer> strip = co_await download_sibling(sibling);
         if (!strip.ok() && !is_absent_or_damaged(strip.status())) error = strip.status();
-        if (!strip.ok() || (!siblings.empty() && strip->size() != siblings.front().size())) continue;
-        inputs.push_back({get_strip_index(sibling), strip->data()});
-        siblings.push_back(*std::move(strip));
+        if (!strip.ok() || (!siblings.empty() && strip->size() != siblings.front().bytes.size())) continue;
+        siblings.push_back({get_strip_index(sibling), *std::move(strip)});
     }
-    if (inputs.size() < data_strip_count) co_return error;
-
-    Buffer strip = Buffer::allocate(siblings.front().size());
-    const size_t payload_size = strip.size() - kStripTrailerSize;
-    const ErasureCode::Piece output{get_strip_index(key), strip.data()};
-    get_strip_code(key.segment.get_width()).compute_pieces(inputs, {&output, 1}, payload_size);
-    write_strip_trailer(strip.get_span(), key, compute_crc32c({strip.data(), payload_size}));
-    co_return strip;
+    if (siblings.size() < data_strip_count) co_return error;
+    co_return rebuild_strip(key, siblings);
 }
 
 // Gives kDataLoss only if every source has answered.

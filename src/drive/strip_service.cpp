@@ -9,12 +9,14 @@
 #include "drive/strip_scrub.h"
 #include "drive/strip_verifier.h"
 #include "drive/strip_write_server.h"
+#include "format/local_strip_messages.h"
 #include "rpc/node_channels.h"
 
 namespace vdarray {
 namespace {
 
 constexpr Duration kRateInterval = 1s;
+constexpr Duration kRefillStallTimeout = 750ms;
 
 // Written by the background thread and read by the foreground thread.
 struct SharedStatus {
@@ -121,6 +123,12 @@ private:
         switch (message.type) {
             case MessageType::kWriteStrip:
                 return start_request<WriteStrip>(channel, message);
+            case MessageType::kStoreStrip:
+                return start_request<StoreStrip>(channel, message);
+            case MessageType::kUploadStrip:
+                return start_request<UploadStrip>(channel, message);
+            case MessageType::kQueryStrips:
+                return query_strips(channel, message);
             case MessageType::kDeleteStrips:
                 return start_request<DeleteStrips>(channel, message);
             case MessageType::kReplicateStrip:
@@ -157,6 +165,17 @@ private:
         co_return co_await write_server_.write_strip(request.key, std::move(strip));
     }
 
+    Task<Status> execute_request(StoreStrip request, Buffer strip) {
+        CO_RETURN_IF_ERROR(check_key(request.key));
+        co_return co_await write_server_.store_strip(request.key, std::move(strip));
+    }
+
+    Task<Status> execute_request(UploadStrip request, Buffer /*attachment*/) {
+        CO_RETURN_IF_ERROR(check_key(request.key));
+        CO_RETURN_IF_ERROR(check_index_is_complete());
+        co_return co_await write_server_.upload_strip(request.key);
+    }
+
     Task<Status> execute_request(DeleteStrips request, Buffer /*attachment*/) {
         for (const StripKey& key : request.keys) CO_RETURN_IF_ERROR(check_key(key));
         co_return co_await write_server_.delete_strips(std::move(request.keys));
@@ -172,18 +191,50 @@ private:
         return make_error(StatusCode::kFailedPrecondition, "the drive is not in array {:016x}", array_id);
     }
 
+    Status check_index_is_complete() const {
+        return reconciler_.has_started() ? Status() : absl::UnavailableError("the local disk is being scanned");
+    }
+
+    void query_strips(Channel& channel, const Message& message) {
+        const std::optional<QueryStrips> query = channel.parse_body<QueryStrips>(message);
+        if (!query) return;
+        if (const Status status = check_index_is_complete(); !status.ok())
+            return channel.send_error(message.request_id, status);
+        QueryStrips::Reply reply;
+        for (const StripKey& key : query->keys) {
+            const std::optional<Buffer> overflow_strip = local_strips_.get_overflow().find_strip(key);
+            reply.sizes.push_back(overflow_strip ? overflow_strip->size() : index_.get_valid_size(key));
+        }
+        channel.send_reply(message.request_id, reply);
+    }
+
     void update_live_set(Channel& channel, const Message& message) {
         const std::optional<UpdateLiveSet> update = channel.parse_body<UpdateLiveSet>(message);
         if (!update) return;
         const bool was_complete = index_.get_live_sets().is_complete();
         Status status = check_array_id(update->array_id);
-        if (!reconciler_.has_started()) status.Update(absl::UnavailableError("the local disk is being scanned"));
+        status.Update(check_index_is_complete());
         if (status.ok()) status = index_.update_live_set(*update, options_.index);
         if (!status.ok()) return channel.send_error(message.request_id, status);
         if (!was_complete && index_.get_live_sets().is_complete()) auditor_.request_audit();
         UpdateLiveSet::Reply reply = index_.describe_shard(array_id_, options_.index, update->shard);
         reply.audit_number = auditor_.get_request_number();
+        reply.unrefilled_segments = list_unrefilled_segments(update->shard);
         channel.send_reply(message.request_id, reply);
+    }
+
+    std::vector<SegmentId> list_unrefilled_segments(ShardId shard) const {
+        std::vector<SegmentId> segments;
+        if (!refill_progress_time_ || runtime_.executor.get_time() < *refill_progress_time_ + kRefillStallTimeout ||
+            !local_strips_.get_write_error().empty())
+            return segments;
+        for (const auto& [key, size] :
+             index_.list_last_missing({array_id_, static_cast<uint16_t>(options_.index), shard},
+                                      UpdateLiveSet::Reply::kMaxUnrefilledSegmentCount)) {
+            if (local_strips_.has_space_for(size) && !local_strips_.get_overflow().find_strip(key))
+                segments.push_back(key.segment);
+        }
+        return segments;
     }
 
     void start_beacon_read(Channel& channel, const Message& message) {
@@ -227,7 +278,13 @@ private:
     }
 
     Task<> publish_status() {
-        while (true) {
+        for (double refilled_bytes = 0;;) {
+            const double previous_bytes = std::exchange(refilled_bytes, metrics_.refilled_bytes.Value());
+            if (index_.get_missing_bytes() == 0) {
+                refill_progress_time_.reset();
+            } else if (!refill_progress_time_ || refilled_bytes != previous_bytes) {
+                refill_progress_time_ = runtime_.executor.get_time();
+            }
             status_.used_bytes = index_.get_stored_bytes();
             status_.refill_remaining_bytes = index_.get_missing_bytes();
             // In this order, a reader never misses an absent strip that becomes lost.
@@ -265,6 +322,7 @@ private:
     RequestPolicy request_policy_;
     Runtime runtime_;  // Of the background thread, protected by `guard_`.
     ArrayId array_id_ = 0;
+    std::optional<Instant> refill_progress_time_;  // Absent while no strip is missing.
     SharedStatus status_;
     StripMetrics metrics_;
     StripIndex index_;

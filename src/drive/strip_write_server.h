@@ -5,17 +5,23 @@
 
 namespace vdarray {
 
-// Executes WriteStrip and DeleteStrips. It repeats an upload that hangs, and leaves any failure to the controller.
+// Executes WriteStrip, StoreStrip, UploadStrip and DeleteStrips. It repeats an upload that hangs, and leaves any
+// failure to the controller.
 class StripWriteServer {
 public:
     StripWriteServer(const Runtime& runtime, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics)
         : object_store_(runtime.object_store), index_(index), local_strips_(local_strips), metrics_(metrics) {}
 
     Task<Status> write_strip(StripKey key, Buffer strip);
+    Task<Status> store_strip(StripKey key, Buffer strip);
+    Task<Status> upload_strip(StripKey key);
     Task<Status> delete_strips(std::vector<StripKey> keys);
 
 private:
     Task<Status> store_and_upload(StripKey key, Buffer strip);
+    Task<Status> read_and_upload(StripKey key);
+    Status check_strip_is_needed(const StripKey& key) const;
+    void record_upload(const StripKey& key, uint64_t size);
     Task<> wait_for_space(uint64_t size);
     Task<Status> delete_strip(StripKey key);
 
@@ -24,6 +30,8 @@ private:
     LocalStrips& local_strips_;
     StripMetrics& metrics_;
     uint64_t active_write_bytes_ = 0;
+    // The latest ones. UploadStrip can follow a WriteStrip whose reply the controller did not await.
+    std::deque<StripKey> uploaded_keys_;
 };
 
 }  // namespace vdarray

@@ -10,6 +10,9 @@
 namespace vdarray {
 
 struct LiveSetChange {
+    // The segment awaits its upload. Its strips are neither live nor dead, like those above the floor.
+    static constexpr uint32_t kRetainedSize = UINT32_MAX;
+
     SegmentId segment;
     uint32_t strip_size = 0;  // With the trailer. 0 removes the segment.
 
@@ -23,12 +26,15 @@ struct UpdateLiveSet {
     static constexpr size_t kMaxChangeCount = 4096;
     struct Reply {
         static constexpr size_t kMaxLostSegmentCount = 4096;
+        static constexpr size_t kMaxUnrefilledSegmentCount = 256;
 
         bool has_missing_copies = false;       // A live strip lacks its local copy or its object.
         std::vector<SegmentId> lost_segments;  // The lowest ones whose strip has no valid copy and cannot be rebuilt.
         uint64_t audit_number = 0;             // Changes when the drive suspects that the bucket has changed.
+        // While refill makes no progress, the highest ones whose strip is missing. The sender rebuilds them.
+        std::vector<SegmentId> unrefilled_segments;
 
-        VDARRAY_TAGGED_FIELDS(has_missing_copies, lost_segments, audit_number)
+        VDARRAY_TAGGED_FIELDS(has_missing_copies, lost_segments, audit_number, unrefilled_segments)
     };
 
     ArrayId array_id = 0;

@@ -196,7 +196,7 @@ struct Fence {
     struct Reply {
         std::optional<ShardPromise> rejection;
         std::optional<Root> root;
-        std::vector<HeldRecords> held;  // Ascending. An epoch has several entries if its records lie far apart.
+        std::vector<HeldRecords> held;  // An epoch can have several entries, which can overlap.
         // The ids that the device had before it lost fragments. It has kept every promise and root.
         std::vector<uint64_t> former_log_ids;
         // A RecordHeader for each unflushed record whose fragment was damaged at start-up, apart from that header.

@@ -22,6 +22,7 @@ constexpr uint64_t kProbesPerForeignCopy = 2 * kProbesPerVerification;
 Bytes encode_content(Root root) {
     root.revision = root.oldest_uncopied_change_ms = 0;
     root.reported_checkpoint.reset();
+    root.local_checkpoint.reset();
     return encode(root);
 }
 
@@ -92,6 +93,7 @@ Task<> RootBackup::run_copies() {
             co_await awaited_.wait_for(delay_);
         Root root = roots_.get_root();
         root.oldest_uncopied_change_ms = 0;  // An array that is restored from the copy has no such change.
+        root.local_checkpoint.reset();
         const std::string key = format_root_copy_key({root.array_id, kNoHold, root.shard, root.epoch, root.revision});
         const Buffer object = encode_root_copy(root);
         if (!(co_await runtime_.object_store.put_object(key, object)).ok()) {

@@ -7,15 +7,20 @@ namespace {
 
 constexpr Duration kRetryInterval = 50ms;
 
+Root limit_root_size(Root root) {
+    if (root.local_checkpoint && encode(root).size() > kMaxDataRootSize) root.local_checkpoint.reset();
+    return root;
+}
+
 }  // namespace
 
 RootWriter::RootWriter(Executor& executor, DriveGroup& drives, Root first_root,
                        Callback<const ShardPromise&> on_rejection)
     : drives_(drives),
       on_rejection_(std::move(on_rejection)),
-      committed_(first_root),
+      committed_(limit_root_size(std::move(first_root))),
       commit_time_(executor.get_time()),
-      latest_{std::move(first_root)},
+      latest_{committed_},
       tasks_(executor) {
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) tasks_.spawn(run_replica(slot));
     tasks_.spawn(run_updates());
@@ -45,6 +50,7 @@ Task<> RootWriter::run_updates() {
         while (updates_.empty()) co_await progress_.wait();
         updates_.front().edit(latest_.root);
         ++latest_.root.revision;
+        latest_.root = limit_root_size(std::move(latest_.root));
         promise = updates_.front().promise;
         updates_.pop_front();
         progress_.notify_all();

@@ -9,6 +9,8 @@ namespace {
 
 // Each takeover adds a range until the next flush. This keeps the root within kMaxDataRootSize.
 constexpr size_t kMaxRangeCount = 512;
+// The reply to a fence has one bit for each, and must stay within Channel::kMaxBodySize.
+constexpr double kMaxUnflushedRecordCount = 100e6;
 // A planned move leaves few records, and its reads should not wait for a busy background thread.
 constexpr size_t kMaxHeaderCountOnWorker = 64;
 constexpr Duration kVerdictPollInterval = 100ms;
@@ -23,6 +25,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       drives_(options.batcher.get_drives()),
       takeover_(options.takeover),
       listener_(listener),
+      first_replayed_sequence_(shard.root.get_latest_checkpoint().flushed_sequence + 1),
       last_recovered_sequence_(shard.holders.get_last_sequence()),
       roots_(runtime_.executor, drives_, shard.root, [this](const ShardPromise& promise) { on_rejection(promise); }),
       queue_(options.batcher, shard.root, options.window_size, *this),
@@ -47,23 +50,50 @@ LogChange ShardLog::get_last_change() const {
             std::max(roots_.get_commit_time(), record_commit_time_)};
 }
 
-Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
-                                     std::array<AppliedPieces, kControllerCount> applied_pieces) {
+Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces,
+                                     bool is_latest) {
     reader_.remove_records_through(get_root().checkpoint.flushed_sequence);
+    return roots_.update([this, is_latest, checkpoint = std::move(checkpoint),
+                          applied_pieces = std::move(applied_pieces)](Root& root) mutable {
+        root.checkpoint = std::move(checkpoint);
+        if (is_latest || root.get_latest_checkpoint().flushed_sequence < root.checkpoint.flushed_sequence)
+            root.local_checkpoint.reset();
+        root.applied_pieces = std::move(applied_pieces);
+        root.commit_sequence = std::max(queue_.get_commit_sequence(), root.checkpoint.flushed_sequence);
+        if (root.shard == kCatalogShard) {
+            root.catalog_change_time_ms = runtime_.executor.get_unix_time_ms();
+            restore_point_.record_root_change(root);
+        }
+        restore_point_.set_change_time(root);
+        while (root.ranges.size() > 1 && root.ranges[1].first_sequence <= root.checkpoint.flushed_sequence + 1) {
+            root.ranges.erase(root.ranges.begin());
+        }
+    });
+}
+
+Future<> ShardLog::commit_local_checkpoint(Checkpoint checkpoint,
+                                           std::array<AppliedPieces, kControllerCount> applied_pieces) {
     return roots_.update(
         [this, checkpoint = std::move(checkpoint), applied_pieces = std::move(applied_pieces)](Root& root) mutable {
-            root.checkpoint = std::move(checkpoint);
+            // Only the bucket makes up for the fragments that an unrepaired record lacks.
+            if (checkpoint.flushed_sequence > queue_.get_commit_sequence()) return;
+            root.local_checkpoint = std::move(checkpoint);
             root.applied_pieces = std::move(applied_pieces);
-            root.commit_sequence = std::max(queue_.get_commit_sequence(), root.checkpoint.flushed_sequence);
-            if (root.shard == kCatalogShard) {
-                root.catalog_change_time_ms = runtime_.executor.get_unix_time_ms();
-                restore_point_.record_root_change(root);
-            }
+            root.commit_sequence = std::max(root.commit_sequence, queue_.get_commit_sequence());
             restore_point_.set_change_time(root);
-            while (root.ranges.size() > 1 && root.ranges[1].first_sequence <= root.checkpoint.flushed_sequence + 1) {
-                root.ranges.erase(root.ranges.begin());
-            }
         });
+}
+
+// With fewer members this epoch still serves reads, and no later one could.
+void ShardLog::return_to_durable_checkpoint(std::string_view cause) {
+    if (count_slots(queue_.get_voters()) < kFenceQuorum || !is_rule_enabled(Rule::kReturnToDurableCheckpoint)) return;
+    spdlog::warn("shard {}: returning to the durable checkpoint at record {}: {}", get_root().shard,
+                 get_root().checkpoint.flushed_sequence, cause);
+    runtime_.metrics
+        .get_counter("checkpoint_returns_total", "Replays from the durable checkpoint after a loss of local strips")
+        .Increment();
+    takeover_.discard_local_checkpoint(get_root().epoch);
+    lost_.set_value();
 }
 
 Future<> ShardLog::start_timeline() {
@@ -98,14 +128,14 @@ Task<std::vector<Record>> ShardLog::load_records(RecordRun run, TaskScope& tasks
 }
 
 Task<> ShardLog::scan_recovered_headers(HeaderConsumer consumer, TaskScope& tasks, BulkLogReader& bulk_reader) {
-    const Sequence flushed_sequence = get_root().checkpoint.flushed_sequence;
-    if (last_recovered_sequence_ - flushed_sequence <= kMaxHeaderCountOnWorker) {
-        co_return co_await reader_.scan_headers(last_recovered_sequence_, consumer);
+    RecordSource source = reader_.get_source(first_replayed_sequence_, last_recovered_sequence_);
+    if (source.holders.slots.size() <= kMaxHeaderCountOnWorker) {
+        RecordReader reader(drives_, std::move(source), [this](const ShardPromise& promise) { on_rejection(promise); });
+        co_return co_await reader.scan_headers(last_recovered_sequence_, consumer);
     }
-    co_await unwrap_outcome<Unit>(run_task_on(
-        tasks,
-        std::bind_front(&BulkLogReader::scan_headers, &bulk_reader, drives_.get_index(),
-                        reader_.get_source(flushed_sequence + 1, last_recovered_sequence_), std::move(consumer))));
+    co_await unwrap_outcome<Unit>(
+        run_task_on(tasks, std::bind_front(&BulkLogReader::scan_headers, &bulk_reader, drives_.get_index(),
+                                           std::move(source), std::move(consumer))));
 }
 
 Future<> ShardLog::record_reported_checkpoint(ReportedCheckpoint checkpoint) {
@@ -216,7 +246,10 @@ Task<> ShardLog::run_drive_monitor() {
                                   std::ranges::count(drives_.get_report(slot).shards_to_flush, get_root().shard) > 0;
         }
         if (kDriveGroupSize - count_slots(former_members) < kWriteQuorum) lost_.set_value();
-        if (is_flush_requested) listener_.on_flush_request();
+        // The oldest records then wait for an upload, and more flushes would only make small segments.
+        const Root& root = get_root();
+        const bool awaits_upload = root.get_latest_checkpoint().flushed_sequence > root.checkpoint.flushed_sequence;
+        if (is_flush_requested && !awaits_upload) listener_.on_flush_request();
     }
 }
 
@@ -232,7 +265,11 @@ void ShardLog::update_backpressure() {
         fills[slot] = static_cast<double>(report.log_used_bytes) / static_cast<double>(report.log_capacity_bytes);
     }
     std::ranges::sort(fills);
-    const double fill = get_root().ranges.size() >= kMaxRangeCount ? 1 : fills[kWriteQuorum - 1];
+    const Sequence record_count =
+        std::max(queue_.get_commit_sequence(), last_recovered_sequence_) - get_root().checkpoint.flushed_sequence;
+    const double fill = get_root().ranges.size() >= kMaxRangeCount
+                            ? 1
+                            : std::max(fills[kWriteQuorum - 1], record_count / kMaxUnflushedRecordCount);
     backpressure_ = std::clamp((fill - kSlowdownLogFill) / (kStallLogFill - kSlowdownLogFill), 0.0, 1.0);
     // The fills are up to a heartbeat interval old, so a volume gets the remaining space over a whole second.
     const double remaining_bytes = std::max(0.0, kMaxBulkLogFill - fill) * capacity / kLogBytesPerWrittenByte;

@@ -77,8 +77,11 @@ public:
     Task<> scan_recovered_headers(HeaderConsumer consumer, TaskScope& tasks, BulkLogReader& bulk_reader);
     Task<std::vector<Record>> load_records(RecordRun run, TaskScope& tasks, BulkLogReader& bulk_reader);
 
-    // Commits a root, whether or not the result is awaited.
-    Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
+    // These two commit a root, whether or not the result is awaited. See StoreLog.
+    Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces,
+                               bool is_latest = true);
+    Future<> commit_local_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
+    void return_to_durable_checkpoint(std::string_view cause);
     // Only for the catalog.
     Future<> start_timeline();
     Future<> commit_unchanged_root() {
@@ -88,7 +91,7 @@ public:
     // Replaces an earlier root of that hold.
     Future<> add_held_root(HeldRoot held_root);
     void remove_held_root(HoldId hold_id);
-    // Returns once a checkpoint covers every record committed so far.
+    // Returns once the durable checkpoint covers every record committed so far.
     Task<> flush();
     // Ready once this epoch cannot continue: a drive has promised a higher one, or too few members are left.
     Future<> wait_until_lost() const { return lost_.get_future(); }
@@ -140,6 +143,7 @@ private:
     DriveGroup& drives_;
     Takeover& takeover_;
     Listener& listener_;
+    const Sequence first_replayed_sequence_;
     const Sequence last_recovered_sequence_;
     Promise<> lost_;
     Instant record_commit_time_ = Instant::min();

@@ -46,6 +46,8 @@ public:
     // The drives list this record but cannot read it. Later attempts fail until they can, or the operator accepts its
     // loss.
     void record_unreadable_sequence(Sequence sequence) { unreadable_sequence_ = sequence; }
+    // An attempt that finds a root of `epoch` starts from its durable checkpoint.
+    void discard_local_checkpoint(Epoch epoch) { discarded_checkpoint_epoch_ = epoch; }
     void record_promise(const ShardPromise& promise);
     Task<RestartVerdict> check_restart(const RestartQuery& query) const { return check_restart_(query); }
 
@@ -90,6 +92,7 @@ private:
     ForcedTakeover force_;
     LastCommit last_commit_;
     Sequence unreadable_sequence_ = 0;
+    Epoch discarded_checkpoint_epoch_;
     bool has_reported_record_loss_ = false;
     bool is_record_loss_accepted_ = false;  // Until `force_.deadline`.
     int step_timeout_factor_ = 1;           // Grows with each attempt that times out while it waits for log devices.

@@ -61,6 +61,10 @@ Task<RecoveredShard> Takeover::Attempt::recover() {
     start_step();
     timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
     Root root = make_successor_root(plan, promise_);
+    // A forced takeover can end the log before the local checkpoint.
+    if (plan.root.epoch == takeover_.discarded_checkpoint_epoch_ ||
+        root.get_latest_checkpoint().flushed_sequence > plan.holders.get_last_sequence())
+        root.local_checkpoint.reset();
     if (root.shard == kCatalogShard) {
         root.catalog_change_time_ms = executor_.get_unix_time_ms();
         root.history.start_timeline(drives_.get_random().generate_id(), root.epoch, plan.root.get_version());

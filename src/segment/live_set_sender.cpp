@@ -1,5 +1,7 @@
 #include "segment/live_set_sender.h"
 
+#include "segment/local_segments.h"
+
 namespace vdarray {
 namespace {
 
@@ -36,6 +38,8 @@ Task<> LiveSetSender::run_stream(size_t drive) {
         std::optional<UpdateLiveSet::Reply> reply = co_await send_changes(drive);
         if (reply && (!stream.reply || stream.reply->audit_number != reply->audit_number)) ++disturbance_count_;
         if (reply) report_siblings(drive, *reply);
+        if (reply && !reply->unrefilled_segments.empty() && repairs_.get_task_count() == 0)
+            repairs_.spawn(repair_segments(reply->unrefilled_segments));
         stream.reply = std::move(reply);
         if (stream.reply) {
             if (stream.unsent_changes.empty()) co_await changed_.wait_for(kReportInterval);
@@ -54,6 +58,17 @@ void LiveSetSender::report_siblings(size_t drive, const UpdateLiveSet::Reply& re
         for (const StripKey& key : options_.shard.get_strip_keys(segment)) {
             if (key.drive != drive && key.drive < streams_.size()) get_link(key.drive).report_strip(key);
         }
+    }
+}
+
+// Drives have no connections to each other, and refill only from the bucket.
+Task<> LiveSetSender::repair_segments(std::vector<SegmentId> segments) {
+    constexpr int kMaxFailureCount = 4;
+    for (int failure_count = 0; const SegmentId& segment : segments) {
+        if (!segments_.contains(segment)) continue;
+        if (!co_await options_.storage.get_local_segments().repair_segment(options_.shard.get_strip_keys(segment)) &&
+            ++failure_count == kMaxFailureCount)
+            co_return;
     }
 }
 

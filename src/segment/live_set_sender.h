@@ -30,7 +30,8 @@ public:
         Epoch epoch;  // No other sender of the shard has used it.
     };
 
-    explicit LiveSetSender(const Options& options) : options_(options), tasks_(options.executor) {}
+    explicit LiveSetSender(const Options& options)
+        : options_(options), repairs_(options.executor), tasks_(options.executor) {}
 
     // With `changes` applied in order, the set must be that of a committed manifest with `segment_floor`. See
     // UpdateLiveSet for `is_partial`.
@@ -54,6 +55,7 @@ private:
 
     Task<> run_stream(size_t drive);
     void report_siblings(size_t drive, const UpdateLiveSet::Reply& reply);
+    Task<> repair_segments(std::vector<SegmentId> segments);
     std::vector<LiveSetChange> take_changes(size_t drive);
     Task<std::optional<UpdateLiveSet::Reply>> send_changes(size_t drive);
     Task<std::optional<UpdateLiveSet::Reply>> call_drive(size_t drive, const UpdateLiveSet& request);
@@ -66,6 +68,7 @@ private:
     std::deque<Stream> streams_;  // By drive.
     uint64_t disturbance_count_ = 0;
     Condition changed_;
+    TaskScope repairs_;  // At most one task.
     TaskScope tasks_;
 };
 

@@ -27,7 +27,7 @@ public:
           shared_links_(shared_links),
           reader_(runtime, links_, traffic_class) {
         if (shared_links != nullptr) shared_link_reader_.emplace(runtime, *shared_links, traffic_class);
-        if (traffic_class == TrafficClass::kBulk) writer_.emplace(runtime);
+        if (traffic_class == TrafficClass::kBulk) writer_.emplace(runtime, config);
         add_links(config.drives.size());
         if (runtime.directory == nullptr) return;
         // The control thread posts this before the catalog that lets segments use the new drives.
@@ -39,6 +39,13 @@ public:
         connect_drive_group(shard.get_drive_groups(segment).back());
         return get_writer().write_segment(shard.get_strip_keys(segment), std::move(data));
     }
+
+    Task<bool> write_or_store_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
+        connect_drive_group(shard.get_drive_groups(segment).back());
+        return get_writer().write_or_store_segment(shard.get_strip_keys(segment), std::move(data));
+    }
+
+    LocalSegments& get_local_segments() override { return get_writer().get_local_segments(); }
 
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
         const SegmentKeys keys = shard.get_strip_keys(read.segment);

@@ -46,6 +46,8 @@ struct ListedSegment {
     uint64_t min_strip_size = 0;  // Of its objects, with the trailer.
 };
 
+class LocalSegments;
+
 // One thread's access to the segments of all shards.
 class SegmentStorage {
 public:
@@ -55,6 +57,13 @@ public:
 
     // Returns once all its strips are in the object store. Retries until then.
     virtual Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) = 0;
+    // Likewise, and then gives true. If the object store stalls, gives false once the drives have enough strips to
+    // rebuild the others. The caller must then upload the segment, through get_local_segments().
+    virtual Task<bool> write_or_store_segment(ShardAddress shard, SegmentId segment, SegmentData data) {
+        co_await write_segment(std::move(shard), segment, std::move(data));
+        co_return true;
+    }
+    virtual LocalSegments& get_local_segments() { std::abort(); }
     // Returns bytes that passed `read.is_valid`: from the strip's drive, else rebuilt from other drives, else from the
     // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no
     // source yields valid bytes.

@@ -36,9 +36,11 @@ Task<> delegate_after_reconnection(DriveLink& link, StripKey key, Buffer strip) 
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(const Runtime& runtime)
+SegmentWriter::SegmentWriter(const Runtime& runtime, const Config& config)
     : runtime_(runtime),
       peak_latencies_(runtime.executor, kMaxDriveCount),
+      upload_progress_(runtime.executor),
+      local_segments_(runtime, config, upload_progress_),
       written_bytes_(
           runtime.metrics.get_counter("segment_written_bytes_total", "Bytes of strips written, with parity")),
       direct_upload_count_(runtime.metrics.get_counter("segment_direct_uploads_total",
@@ -46,9 +48,34 @@ SegmentWriter::SegmentWriter(const Runtime& runtime)
       retry_count_(runtime.metrics.get_counter("segment_object_retries_total",
                                                "Failed uploads and deletions that the controller retried")) {}
 
-Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
+SegmentData::Strips SegmentWriter::finish_strips(const SegmentKeys& keys, SegmentData data) {
     SegmentData::Strips strips = std::move(data).finish_strips(keys);
     written_bytes_.Increment(strips[0].size() * strips.size());
+    return strips;
+}
+
+Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
+    co_await write_strips(keys, finish_strips(keys, std::move(data)));
+}
+
+Task<bool> SegmentWriter::write_or_store_segment(SegmentKeys keys, SegmentData data) {
+    const SegmentData::Strips strips = finish_strips(keys, std::move(data));
+    if (upload_progress_.is_stalled() && co_await local_segments_.store_strips(keys, strips, /*may_be_stored=*/false))
+        co_return false;
+    bool is_uploaded = false;
+    co_await await_either(forward_result(write_strips(keys, strips), [&](Unit) { is_uploaded = true; }),
+                          store_strips_after_stall(keys, strips));
+    co_return is_uploaded;
+}
+
+Task<> SegmentWriter::store_strips_after_stall(const SegmentKeys& keys, const SegmentData::Strips& strips) {
+    for (Backoff backoff(runtime_.random, 100ms);; co_await backoff.wait()) {
+        co_await upload_progress_.wait_until_stalled();
+        if (co_await local_segments_.store_strips(keys, strips, /*may_be_stored=*/true)) co_return;
+    }
+}
+
+Task<> SegmentWriter::write_strips(SegmentKeys keys, SegmentData::Strips strips) {
     DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive, keys.size());
     std::vector<Task<>> writes;
     writes.reserve(keys.size());
@@ -59,12 +86,16 @@ Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
 }
 
 Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, DriveGroupDeadline& deadline) {
+    const UploadProgress::Upload upload(upload_progress_);
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
+        // The drive may be late only because of the bucket, which its refill would need.
+        local_segments_.offer_strip(key, strip);
         if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot))
             co_await await_either(change_object(key, strip, nullptr),
                                   delegate_after_reconnection(*links_[key.drive], key, strip));
     }
+    upload.record_success();
     deadline.record_completion();
 }
 

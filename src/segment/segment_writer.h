@@ -5,8 +5,7 @@
 #include "common/throttle.h"
 #include "format/strip.h"
 #include "io/async.h"
-#include "segment/drive_group_deadline.h"
-#include "segment/segment_storage.h"
+#include "segment/local_segments.h"
 
 namespace vdarray {
 
@@ -21,17 +20,22 @@ public:
         std::set<SegmentId> remaining_segments;
     };
 
-    explicit SegmentWriter(const Runtime& runtime);
+    SegmentWriter(const Runtime& runtime, const Config& config);
 
     // Adds the next drive. `link` carries no reads, whose much shorter deadline would make the drive look slow.
     void add_link(std::unique_ptr<DriveLink> link) { links_.push_back(std::move(link)); }
 
     Task<> write_segment(SegmentKeys keys, SegmentData data);
+    Task<bool> write_or_store_segment(SegmentKeys keys, SegmentData data);
+    LocalSegments& get_local_segments() { return local_segments_; }
     // `keys` are all the strips that up to kDeletionBatchSize segments have on one drive group.
     Task<> delete_drive_group_strips(std::vector<StripKey> keys, Deletion& deletion);
     const DriveLinks& get_links() const { return links_; }
 
 private:
+    SegmentData::Strips finish_strips(const SegmentKeys& keys, SegmentData data);
+    Task<> write_strips(SegmentKeys keys, SegmentData::Strips strips);
+    Task<> store_strips_after_stall(const SegmentKeys& keys, const SegmentData::Strips& strips);
     Task<> write_strip(StripKey key, Buffer strip, DriveGroupDeadline& deadline);
     Task<> delete_strips(DeleteStrips request, DriveGroupDeadline& deadline, Deletion& deletion);
     // Sets `outcome` to true if one of the repetitions deletes every object.
@@ -44,6 +48,8 @@ private:
     Runtime runtime_;
     DriveLinks links_;
     PeakLatencies peak_latencies_;
+    UploadProgress upload_progress_;
+    LocalSegments local_segments_;
     size_t outage_upload_count_ = 0;
     Condition outage_upload_finished_;
     Condition outage_ended_;

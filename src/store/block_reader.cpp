@@ -14,6 +14,7 @@ constexpr size_t kBlocksPerStep = 32;
 constexpr size_t kMinBackgroundChunkCount = 8;  // Fewer cost the worker less than it takes to wake another thread.
 // A scan keeps to one background thread for this many bytes, so that the thread is mostly awake.
 constexpr uint64_t kBackgroundStripeSize = 4 * kMiB;
+constexpr Duration kOvertakenReadTimeout = 200ms;
 constexpr size_t kMaxScansPerAllocationQuery = 32;
 constexpr size_t kMaxMemtableEntriesPerAllocationQuery = 1024;
 
@@ -67,7 +68,10 @@ BlockReader::BlockReader(const StoreOptions& options, JobRunner& jobs, WriteBuff
       buffer_(buffer),
       replay_(replay),
       manifest_(manifest),
-      chunk_reader_{.storage = options.storage, .shard = options.address, .has_retry_limit = true},
+      chunk_reader_{.storage = options.storage,
+                    .shard = options.address,
+                    .has_retry_limit = true,
+                    .upload_backlog = jobs.get_upload_backlog()},
       map_(chunk_reader_, options.map_cache_size, jobs.get_metrics()) {}
 
 void BlockReader::set_map_cache_size(size_t size) {
@@ -77,16 +81,17 @@ void BlockReader::set_map_cache_size(size_t size) {
 Task<Result<Buffer>> BlockReader::read_range(VolumeRange range, TrafficClass traffic_class) {
     Result<Buffer> data;
     int not_found_count = 0;
+    Duration overtaken_timeout = kOvertakenReadTimeout;
     for (bool should_try = true; should_try;) {
         const uint64_t merge_count = manifest_.get_merge_count();
-        BlockFetch fetch;
-        if (const Status status = co_await plan_fetch(range, std::numeric_limits<Sequence>::max(), fetch);
-            !status.ok()) {
-            data = status;
-        } else if (traffic_class == TrafficClass::kBulk && fetch.identities.size() >= kMinBackgroundChunkCount) {
-            data = co_await fetch_range_in_background(std::move(fetch), range);
+        if (manifest_.has_local_checkpoint()) {
+            // A segment that a merge has dropped is only in the bucket, which may not answer.
+            data = absl::UnavailableError("a merge has overtaken the read");
+            co_await await_either(
+                forward_result(try_read_range(range, traffic_class), [&](auto result) { data = std::move(result); }),
+                wait_after_merge(merge_count, std::exchange(overtaken_timeout, 2 * overtaken_timeout)));
         } else {
-            data = co_await fetch_range(chunk_reader_, cipher_, std::move(fetch), range);
+            data = co_await try_read_range(range, traffic_class);
         }
         should_try = !data.ok() && co_await is_retryable(data.status(), merge_count, not_found_count);
     }
@@ -96,12 +101,27 @@ Task<Result<Buffer>> BlockReader::read_range(VolumeRange range, TrafficClass tra
     co_return data;
 }
 
+Task<Result<Buffer>> BlockReader::try_read_range(VolumeRange range, TrafficClass traffic_class) {
+    BlockFetch fetch;
+    CO_RETURN_IF_ERROR(co_await plan_fetch(range, std::numeric_limits<Sequence>::max(), fetch));
+    if (traffic_class == TrafficClass::kBulk && fetch.identities.size() >= kMinBackgroundChunkCount)
+        co_return co_await fetch_range_in_background(std::move(fetch), range);
+    co_return co_await fetch_range(chunk_reader_, cipher_, std::move(fetch), range);
+}
+
+Task<> BlockReader::wait_after_merge(uint64_t merge_count, Duration delay) {
+    do {
+        co_await sleep_for(delay);
+    } while (manifest_.get_merge_count() == merge_count);
+}
+
 Task<Result<Buffer>> BlockReader::fetch_range_in_background(BlockFetch fetch, VolumeRange range) const {
     const BackgroundThread& thread =
         bulk_read_threads_[(to_number(range.branch) + range.offset / kBackgroundStripeSize) %
                            bulk_read_threads_.size()];
     return run_task_on(*thread.tasks,
-                       [reader = ChunkReader{*thread.storage, chunk_reader_.shard, chunk_reader_.has_retry_limit},
+                       [reader = ChunkReader{*thread.storage, chunk_reader_.shard, chunk_reader_.has_retry_limit,
+                                             chunk_reader_.upload_backlog},
                         cipher = thread.cipher, fetch = std::move(fetch),
                         range]() mutable { return fetch_range(reader, *cipher, std::move(fetch), range); });
 }

@@ -60,6 +60,10 @@ Task<Status> read_batch(const ChunkReader& reader, StripBatch batch) {
     StripRead read{first.segment, first.strip_index, get_coalesced_ranges(batch),
                    [&batch](ByteSpan bytes) { return verify_chunks(batch, bytes); }, reader.has_retry_limit};
     const Result<Buffer> bytes = co_await reader.storage.read_strip(batch.shard, std::move(read));
+    if (!bytes.ok() && !absl::IsUnavailable(bytes.status()) && reader.upload_backlog &&
+        is_rule_enabled(Rule::kReturnToDurableCheckpoint) && reader.upload_backlog->mark_unreadable(first.segment)) {
+        co_return make_error(StatusCode::kUnavailable, "the log must be replayed: {}", get_message(bytes.status()));
+    }
     CO_RETURN_IF_ERROR(bytes.status());
     size_t offset = 0;
     for (const uint32_t index : batch.indexes) {

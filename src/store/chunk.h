@@ -5,6 +5,7 @@
 
 #include "segment/segment_storage.h"
 #include "store/block.h"
+#include "store/upload_backlog.h"
 
 namespace vdarray {
 
@@ -49,6 +50,8 @@ struct ChunkReader {
     SegmentStorage& storage;
     ShardAddress shard;
     bool has_retry_limit = false;  // See StripRead.
+    // May be null. The log still has the records of its segments, so their loss gives kUnavailable.
+    std::shared_ptr<UploadBacklog> upload_backlog;
 
     // Returns verified chunks in the order of `identities`. Strips are read concurrently, and adjacent chunks as one
     // range. Fails with the error of SegmentStorage::read_strip if any chunk is unreadable.

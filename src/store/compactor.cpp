@@ -326,7 +326,7 @@ Status Compactor::install_output(const RunList& inputs, MergeOutput output) {
 
 Task<> Compactor::report_unreadable_run(Status error) {
     // Publishes the floor that the failed job had held down. A deposed owner, whose runs may be gone, stops here.
-    co_await manifest_.commit_changes();
+    co_await manifest_.commit_changes_locally();
     jobs_.get_metrics().read_errors.Increment();
     spdlog::error("shard {}: cannot merge the block map: {}", shard_, get_message(error));
 }

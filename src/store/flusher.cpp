@@ -29,11 +29,19 @@ Flusher::Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buff
       strip_size_(options.config.store.strip_size),
       segment_size_(kNarrowDataStripCount * strip_size_),
       max_flush_count_(get_segment_pipeline_depth(segment_size_)),
-      scope_(options.runtime.executor) {}
+      scope_(options.runtime.executor) {
+    const std::optional<Checkpoint>& durable = options.durable_checkpoint;
+    if (durable && durable->flushed_sequence < options.checkpoint.flushed_sequence) {
+        local_bytes_ = (options.checkpoint.flushed_sequence - durable->flushed_sequence) * kBlockSize;
+        local_flushes_.push_back(
+            {options.checkpoint.flushed_sequence, local_bytes_, options.runtime.executor.get_time()});
+    }
+}
 
 void Flusher::start_flushing() {
     scope_.spawn(start_flushes());
     scope_.spawn(commit_flushes());
+    scope_.spawn(follow_durable_checkpoint());
 }
 
 void Flusher::request_flush(Sequence sequence) {
@@ -144,12 +152,30 @@ Task<> Flusher::commit_flushes() {
         }
         advance_restore_point(count);
         // Until then, reads see these memtables on top of their own runs, which gives the same contents.
-        co_await manifest_.commit_changes();
+        co_await manifest_.commit_changes_locally();
         for (; count > 0; --count) {
+            const Memtable& memtable = *flushes_.front().memtable;
+            local_flushes_.push_back({memtable.get_last_sequence(), memtable.get_size(), memtable.get_creation_time()});
+            local_bytes_ += memtable.get_size();
             flushes_.pop_front();
             buffer_.remove_oldest_memtable();
         }
+        forget_durable_flushes();
         buffer_.get_change_condition().notify_all();
+    }
+}
+
+Task<> Flusher::follow_durable_checkpoint() {
+    for (;;) {
+        co_await manifest_.wait_for_commit();
+        forget_durable_flushes();
+    }
+}
+
+void Flusher::forget_durable_flushes() {
+    while (!local_flushes_.empty() && local_flushes_.front().last_sequence <= manifest_.get_durable_sequence()) {
+        local_bytes_ -= local_flushes_.front().size;
+        local_flushes_.pop_front();
     }
 }
 

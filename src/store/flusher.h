@@ -16,8 +16,18 @@ public:
     void request_flush(Sequence sequence);
     // Sets how much may be flushed until the next call.
     void set_pool_space(const PoolSpace& pool);
+    // These two describe the memtables that only the local checkpoint covers. An earlier owner's are estimated.
+    uint64_t get_local_bytes() const { return local_bytes_; }
+    Instant get_oldest_local_time() const {
+        return local_flushes_.empty() ? Instant::max() : local_flushes_.front().creation_time;
+    }
 
 private:
+    struct LocalFlush {
+        Sequence last_sequence = 0;
+        uint64_t size = 0;
+        Instant creation_time;
+    };
     struct Flush {
         Flush(Manifest& manifest, std::shared_ptr<const Memtable> memtable, uint64_t expected_size)
             : pin(std::in_place, manifest, expected_size), memtable(std::move(memtable)) {}
@@ -33,6 +43,8 @@ private:
     Task<EarlierBlocks> read_earlier_blocks(const Memtable& memtable);
     void advance_restore_point(size_t flushed_count);
     Task<> commit_flushes();
+    Task<> follow_durable_checkpoint();
+    void forget_durable_flushes();
 
     const StoreLog& log_;
     JobRunner& jobs_;
@@ -51,6 +63,8 @@ private:
     bool is_pool_full_ = false;
     std::deque<Flush> flushes_;  // Element `index` is for memtable `index` of the write buffer.
     size_t running_count_ = 0;   // The elements of `flushes_` without output.
+    std::deque<LocalFlush> local_flushes_;
+    uint64_t local_bytes_ = 0;
     Condition flush_finished_;
     TaskScope scope_;
 };

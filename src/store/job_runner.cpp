@@ -13,14 +13,16 @@ JobRunner::JobRunner(const StoreOptions& options)
     const StoreMetrics metrics(options.runtime.metrics);
     const auto allocator =
         std::make_shared<SegmentAllocator>(options.epoch, options.log_drive_group, options.config.store.strip_size);
+    const auto upload_backlog = std::make_shared<UploadBacklog>();
     for (const BackgroundThread& thread : threads_) {
-        contexts_.push_back({.executor = thread.tasks->get_executor(),
-                             .reader = {*thread.storage, options.address},
-                             .cipher = *thread.cipher,
-                             .allocator = allocator,
-                             .strip_size = options.config.store.strip_size,
-                             .max_resident_run_size = options.map_cache_size / kResidentRunSizeDivisor,
-                             .metrics = metrics});
+        contexts_.push_back(
+            {.executor = thread.tasks->get_executor(),
+             .reader = {.storage = *thread.storage, .shard = options.address, .upload_backlog = upload_backlog},
+             .cipher = *thread.cipher,
+             .allocator = allocator,
+             .strip_size = options.config.store.strip_size,
+             .max_resident_run_size = options.map_cache_size / kResidentRunSizeDivisor,
+             .metrics = metrics});
     }
 }
 

@@ -61,6 +61,7 @@ public:
     void set_version_tree(std::shared_ptr<const VersionTree> tree) { version_tree_ = std::move(tree); }
     const std::shared_ptr<const VersionTree>& get_version_tree() const { return version_tree_; }
     const ShardAddress& get_address() const { return contexts_.front().reader.shard; }
+    const std::shared_ptr<UploadBacklog>& get_upload_backlog() const { return contexts_.front().reader.upload_backlog; }
     const StoreMetrics& get_metrics() const { return contexts_.front().metrics; }
 
 private:

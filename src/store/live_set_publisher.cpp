@@ -87,7 +87,30 @@ private:
         RunList added_runs = *runs_;
         std::erase_if(added_runs, [&](const RunPointer& run) { return std::ranges::count(*old_runs, run) > 0; });
         if (may_have_lost_sectors(added_runs)) may_have_lost_sectors_ = has_unscanned_lost_sectors_ = true;
-        sender_.update_set(compute_changes(*old_runs, *runs_), segment_floor, is_partial());
+        sender_.update_set(retain_upload_backlog(compute_changes(*old_runs, *runs_)), segment_floor, is_partial());
+    }
+
+    // Defers the change of each segment in the backlog until it has left. A segment enters the backlog before the floor
+    // passes it, so the floor must be read first.
+    std::vector<LiveSetChange> retain_upload_backlog(std::vector<LiveSetChange> changes) {
+        const std::vector<SegmentId> backlog = context_.reader.upload_backlog->list_segments(SIZE_MAX);
+        std::vector<LiveSetChange> added_changes;
+        for (const SegmentId& segment : backlog) {
+            if (deferred_sizes_.try_emplace(segment, 0).second && is_rule_enabled(Rule::kKeepStripsUntilUploaded))
+                added_changes.push_back({segment, LiveSetChange::kRetainedSize});
+        }
+        std::erase_if(changes, [this](const LiveSetChange& change) {
+            const auto entry = deferred_sizes_.find(change.segment);
+            if (entry != deferred_sizes_.end()) entry->second = change.strip_size;
+            return entry != deferred_sizes_.end();
+        });
+        absl::erase_if(deferred_sizes_, [&](const auto& entry) {
+            if (std::ranges::binary_search(backlog, entry.first)) return false;
+            added_changes.push_back({entry.first, entry.second});
+            return true;
+        });
+        changes.insert(changes.end(), added_changes.begin(), added_changes.end());
+        return changes;
     }
 
     bool is_partial() const { return !runs_->empty() && runs_->back()->is_placeholder(); }
@@ -143,6 +166,7 @@ private:
     LiveSetPublisher::SharedState& shared_;
     LiveSetSender sender_;
     std::shared_ptr<const RunList> runs_ = std::make_shared<const RunList>();
+    absl::btree_map<SegmentId, uint32_t> deferred_sizes_;  // The LiveSetChange::strip_size of each retained segment.
     std::set<SegmentId> scanned_segments_;
     Result<AffectedDatasets> scanned_datasets_ = AffectedDatasets();
     Instant pause_end_time_ = Instant::min();
@@ -190,19 +214,20 @@ Task<> LiveSetPublisher::request_sweeps(SegmentDeleter& deleter) {
 }
 
 Task<> LiveSetPublisher::follow_commits(uint32_t shard_count) {
-    // The takeover has committed a root of this epoch, so no later one adds a segment of an earlier epoch.
+    // The takeover has committed a root of this epoch, so no later one adds a segment of an earlier epoch, unless that
+    // is in the upload backlog or in the bucket.
     const SegmentId epoch_floor = jobs_.get_next_segment_id();
     co_await manifest_.wait_until_open();
     for (bool is_first = true;; is_first = false) {
         {
             const std::scoped_lock lock(shared_->mutex);
-            shared_->runs = manifest_.get_committed_runs();
+            shared_->runs = manifest_.get_local_runs();
             shared_->segment_floor = is_rule_enabled(Rule::kPublishOnlyCommittedFloor)
-                                         ? std::max(epoch_floor, manifest_.get_committed_segment_floor())
+                                         ? std::max(epoch_floor, manifest_.get_local_segment_floor())
                                          : jobs_.get_next_segment_id();
         }
         if (is_first) scope_.spawn(run_job(shard_count));
-        co_await manifest_.wait_for_commit();
+        co_await manifest_.wait_for_local_commit();
     }
 }
 

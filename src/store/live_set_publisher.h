@@ -4,7 +4,7 @@
 
 namespace vdarray {
 
-// Sends the segments of the committed manifest to the drives, from a background thread, and derives the shard's
+// Sends the segments of the latest checkpoint to the drives, from a background thread, and derives the shard's
 // redundancy from their replies.
 class LiveSetPublisher {
 public:

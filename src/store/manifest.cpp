@@ -124,15 +124,86 @@ Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
       shard_(options.address.shard),
       flushed_sequence_(options.checkpoint.flushed_sequence),
       restore_point_ms_(options.checkpoint.restore_point_ms),
-      committed_checkpoint_{flushed_sequence_, options.checkpoint.segment_floor, options.checkpoint.state},
+      uploader_(options, jobs, commit_requested_, std::bind_front(&Manifest::request_return, this)),
+      returns_(options.runtime.executor),
       scope_(options.runtime.executor) {
-    scope_.spawn(open_runs(options.checkpoint.state));
-    scope_.spawn(commit_checkpoints());
+    const Checkpoint& durable = options.durable_checkpoint ? *options.durable_checkpoint : options.checkpoint;
+    committed_checkpoint_ = {durable.flushed_sequence, durable.segment_floor, durable.state};
+    if (options.durable_checkpoint) {
+        requested_commit_number_ = local_commit_number_ = 1;
+        scope_.spawn(open_local_checkpoint(options.checkpoint));
+    } else {
+        scope_.spawn(open_runs(options.checkpoint.state));
+    }
+}
+
+// It has no placeholder, because the segments that await upload are known only from all the footers.
+Task<> Manifest::open_local_checkpoint(Checkpoint checkpoint) {
+    const SegmentId epoch_floor = get_segment_floor();
+    const Result<ManifestState> state = decode_manifest_state(checkpoint.state);
+    state_ = state.value_or(ManifestState());
+    co_await sleep_for(0ns);  // The log may not be usable until the constructor of the store's owner has returned.
+    UploadBacklog& backlog = *jobs_.get_upload_backlog();
+    const auto add_segment = [&](SegmentId id) {
+        if (id >= checkpoint.segment_floor) backlog.add_segment(id);
+    };
+    // The uploader notices a loss long before the read of a footer times out.
+    for (const RunReference& reference : state_.runs) add_segment(reference.address.segment);
+    uploader_.start_uploads();
+    RunList runs;
+    for (Duration timeout = kFirstLoadTimeout;; runs.clear()) {
+        const Status status = state.ok() ? co_await load_footers(state->runs, timeout, runs) : state.status();
+        if (status.ok()) break;
+        if (absl::IsDeadlineExceeded(status)) timeout = std::min(2 * timeout, kMaxLoadTimeout);
+        request_return(std::string(get_message(status)));
+        co_await sleep_for(kOpenRetryDelay);
+    }
+    for (const RunPointer& run : runs) {
+        for (const SegmentUsage& segment : run->footer.segments) {
+            if (!segment.is_released()) add_segment(segment.id);
+        }
+    }
+    uploader_.start_uploads();
+    ++merge_count_;
+    set_runs(std::move(runs));
+    local_runs_ = runs_;
+    queue_.add_entry({local_commit_number_,
+                      {flushed_sequence_, epoch_floor, std::move(checkpoint.state), restore_point_ms_},
+                      runs_,
+                      backlog.get_highest_segment()},
+                     std::bind_front(&Manifest::is_capture_pending, this));
+    is_loaded_ = true;
+    commit_requested_.notify_all();
+}
+
+void Manifest::request_return(std::string cause) {
+    if (returns_.get_task_count() == 0) returns_.spawn(return_to_durable_checkpoint(std::move(cause)));
+}
+
+// Once a merge has replaced one of its runs, only the bucket has all of the durable checkpoint. A return without the
+// bucket would then stop every read, and not just those of the lost strips.
+Task<> Manifest::return_to_durable_checkpoint(std::string cause) {
+    const ManifestState durable_state = decode_manifest_state(committed_checkpoint_.state).value_or(ManifestState());
+    const bool needs_bucket = !std::ranges::all_of(durable_state.runs, [this](const RunReference& reference) {
+        return std::ranges::count(state_.runs, reference.address, &RunReference::address) > 0;
+    });
+    if (needs_bucket) {
+        const auto copy = co_await await_with_timeout(log_.read_copied_checkpoint(), kFirstLoadTimeout);
+        if (!copy || absl::IsUnavailable(copy->status()) || absl::IsPermissionDenied(copy->status())) co_return;
+    }
+    log_.return_to_durable_checkpoint(cause);
+}
+
+void Manifest::commit_opened_runs() {
+    local_runs_ = committed_runs_ = runs_;
+    complete_captures();
 }
 
 Manifest::~Manifest() {
     scope_.cancel_all();
-    jobs_.dispose_value(std::tuple(std::move(runs_), std::move(committed_runs_), std::move(retired_runs_)));
+    returns_.cancel_all();
+    jobs_.dispose_value(std::tuple(std::move(runs_), std::move(committed_runs_), std::move(local_runs_),
+                                   std::move(queue_), std::move(retired_runs_)));
 }
 
 void Manifest::dispose_retired_runs() {
@@ -166,8 +237,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
             references = references.subspan(runs.size());
             runs.push_back(make_placeholder(runs));
             set_runs(runs);
-            committed_runs_ = runs_;
-            complete_captures();
+            commit_opened_runs();
         }
         if (is_placeholder_shadowed(*runs_)) {
             spdlog::info("shard {}: releasing the unreadable runs, whose volumes have all been deleted", shard_);
@@ -186,11 +256,10 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
     set_runs(std::move(runs));
     // The live sets are partial while the committed runs end with the placeholder.
     if (requested_commit_number_ > 0) {
-        co_await commit_changes();
+        co_await commit_changes_locally();
     } else {
-        committed_runs_ = runs_;
-        complete_captures();
-        committed_.notify_all();
+        commit_opened_runs();
+        committed_locally_.notify_all();
     }
     is_loaded_ = true;
     changed_.notify_all();
@@ -318,21 +387,65 @@ Task<> Manifest::commit_changes() {
     while (completed_commit_number_ < number) co_await committed_.wait();
 }
 
+Task<> Manifest::commit_changes_locally() {
+    const uint64_t number = ++requested_commit_number_;
+    commit_requested_.notify_all();
+    while (local_commit_number_ < number) co_await committed_locally_.wait();
+}
+
 Task<> Manifest::commit_checkpoints() {
+    const UploadBacklog& backlog = *jobs_.get_upload_backlog();
+    const auto is_captured = std::bind_front(&Manifest::is_capture_pending, this);
     for (;;) {
-        while (completed_commit_number_ == requested_commit_number_) co_await commit_requested_.wait();
         const uint64_t number = requested_commit_number_;
+        const bool has_changes = local_commit_number_ < number;
         const SegmentId floor = get_segment_floor();
-        std::shared_ptr<const RunList> runs = runs_;
-        Checkpoint checkpoint{flushed_sequence_, floor, encode_manifest_state(state_), restore_point_ms_};
-        co_await log_.commit_checkpoint(checkpoint);
-        completed_commit_number_ = number;
-        if (runs) committed_runs_ = std::move(runs);
-        committed_floor_ = floor;
-        committed_checkpoint_ = std::move(checkpoint);
-        complete_captures();
-        committed_.notify_all();
+        const std::shared_ptr<const RunList> runs = has_changes ? runs_ : nullptr;
+        if (has_changes) {
+            queue_.add_entry({number,
+                              {flushed_sequence_, floor, encode_manifest_state(state_), restore_point_ms_},
+                              runs,
+                              backlog.get_highest_segment()},
+                             is_captured);
+            uploader_.start_uploads();
+        }
+        if (std::optional<CheckpointQueue::Entry> entry = queue_.take_uploaded_entry(backlog, is_captured)) {
+            co_await commit_durable_checkpoint(*std::move(entry));
+        } else if (!has_changes) {
+            co_await commit_requested_.wait();
+        }
+        if (!has_changes) continue;
+        if (!queue_.is_empty()) {
+            Checkpoint checkpoint = queue_.get_last_entry().checkpoint;
+            const std::vector<SegmentId> lowest_ids = backlog.list_segments(1);
+            checkpoint.segment_floor = lowest_ids.empty() ? jobs_.get_next_segment_id() : lowest_ids.front();
+            co_await log_.commit_local_checkpoint(std::move(checkpoint));
+        }
+        if (runs) local_runs_ = runs;
+        local_floor_ = floor;
+        local_commit_number_ = number;
+        committed_locally_.notify_all();
     }
+}
+
+Task<> Manifest::commit_durable_checkpoint(CheckpointQueue::Entry entry) {
+    co_await log_.commit_checkpoint(entry.checkpoint, /*is_latest=*/queue_.is_empty());
+    completed_commit_number_ = entry.commit_number;
+    if (entry.runs) committed_runs_ = std::move(entry.runs);
+    committed_floor_ = entry.checkpoint.segment_floor;
+    committed_checkpoint_ = std::move(entry.checkpoint);
+    complete_captures();
+    committed_.notify_all();
+}
+
+void Manifest::abandon_segments(std::span<const SegmentId> ids) {
+    const std::vector<SegmentId> needed_ids =
+        list_live_segments(queue_.remove_optional_entries(std::bind_front(&Manifest::is_capture_pending, this)));
+    for (const SegmentId id : ids) {
+        if (!std::ranges::binary_search(needed_ids, id) && !uploader_.is_uploading(id))
+            jobs_.get_upload_backlog()->remove_segment(id);
+    }
+    commit_requested_.notify_all();
 }
 
 void Manifest::capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) {

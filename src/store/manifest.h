@@ -4,7 +4,9 @@
 #include <functional>
 #include <map>
 
+#include "store/checkpoint_queue.h"
 #include "store/run_merger.h"
+#include "store/segment_uploader.h"
 
 namespace vdarray {
 
@@ -36,7 +38,8 @@ Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<Manifest
 // Returns the segments that `runs` hold, in ascending order.
 std::vector<SegmentId> list_live_segments(const RunList& runs);
 
-// Changes take effect in memory at once, and reach the root by group commit.
+// Changes take effect in memory at once, and reach the root by group commit. While their segments await upload, they
+// are committed as the local checkpoint first. "Committed" alone means the durable one. See docs/checkpoints.md.
 class Manifest {
 public:
     // Flush waits at this many runs, which keeps ManifestState well within StoreLog::kMaxCheckpointStateSize.
@@ -68,6 +71,12 @@ public:
     // A large run owns hundreds of thousands of cached pages. The manifest therefore keeps a reference to each replaced
     // run until this call finds no other, and then frees the run on a background thread.
     void dispose_retired_runs();
+
+    // Requires a log that accepts checkpoints.
+    void start_commits() { scope_.spawn(commit_checkpoints()); }
+    void start_uploads() { uploader_.start_uploads(); }
+    bool has_local_checkpoint() const { return completed_commit_number_ < local_commit_number_; }
+    Sequence get_durable_sequence() const { return committed_checkpoint_.flushed_sequence; }
 
     // An open manifest accepts changes. Until it is loaded too, its runs can end with a placeholder.
     bool is_open() const { return runs_ != nullptr; }
@@ -113,7 +122,14 @@ public:
     Status replace_runs(const RunList& inputs, const MergeOutput& output);
     // Returns once a checkpoint is committed that has every change, and at least the segment floor, as of this call.
     Task<> commit_changes();
-    std::shared_ptr<const RunList> get_committed_runs() const { return committed_runs_; }
+    // Likewise, but the local checkpoint suffices.
+    Task<> commit_changes_locally();
+    // These three describe the local checkpoint or, if there is none, the durable one.
+    std::shared_ptr<const RunList> get_local_runs() const { return local_runs_; }
+    SegmentId get_local_segment_floor() const { return local_floor_; }
+    Future<> wait_for_local_commit() { return committed_locally_.wait(); }
+    // Cancels the uploads of those of `ids` that no capture needs. The local checkpoint must omit `ids`.
+    void abandon_segments(std::span<const SegmentId> ids);
     SegmentId get_committed_segment_floor() const { return committed_floor_; }
     Future<> wait_for_commit() { return committed_.wait(); }
 
@@ -124,6 +140,10 @@ private:
     };
 
     Task<> open_runs(Bytes encoded_state);
+    Task<> open_local_checkpoint(Checkpoint checkpoint);
+    void request_return(std::string cause);
+    Task<> return_to_durable_checkpoint(std::string cause);
+    void commit_opened_runs();
     // Appends the runs up to the first that fails to `runs`. Gives kDeadlineExceeded if that one timed out.
     Task<Status> load_footers(std::span<const RunReference> references, Duration timeout, RunList& runs);
     void record_open_failure(const Status& error);
@@ -131,6 +151,7 @@ private:
     RunPointer make_placeholder(const RunList& loaded_runs) const;
     void set_runs(RunList runs);
     Task<> commit_checkpoints();
+    Task<> commit_durable_checkpoint(CheckpointQueue::Entry entry);
     void complete_captures();
 
     StoreLog& log_;
@@ -147,15 +168,22 @@ private:
     uint64_t merge_count_ = 0;
     std::multimap<SegmentId, std::shared_ptr<JobSize>> pins_;
     uint64_t requested_commit_number_ = 0;
+    uint64_t local_commit_number_ = 0;
     uint64_t completed_commit_number_ = 0;
+    CheckpointQueue queue_;
     std::shared_ptr<const RunList> committed_runs_;
     SegmentId committed_floor_;
+    std::shared_ptr<const RunList> local_runs_;
+    SegmentId local_floor_;
     Checkpoint committed_checkpoint_;
     std::multimap<Sequence, Capture> captures_;
     std::function<void(const Run&)> flush_observer_;
     Condition changed_;
-    Condition commit_requested_;
+    Condition commit_requested_;  // Also notified by each upload.
+    Condition committed_locally_;
     Condition committed_;
+    SegmentUploader uploader_;
+    TaskScope returns_;  // At most one task.
     TaskScope scope_;
 };
 

@@ -27,6 +27,13 @@ constexpr int kMaxAttemptCount = 3;
 constexpr size_t kMaxConcurrentRetryCount = 4;
 // A read that found a segment in the map before a merge has this long to fetch it, and then needs the bucket.
 constexpr Duration kReadGracePeriod = 10ms;
+// Of the shard's stored bytes. Dead segments up to this are uploaded, so that the durable checkpoint advances in steps.
+constexpr double kMaxDeadBacklogShare = 0.01;
+
+bool is_below_floor(std::span<const SegmentUsage> segments, SegmentId floor) {
+    return segments.empty() || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor) ||
+           std::ranges::max(segments, {}, &SegmentUsage::id).id < floor;
+}
 
 // Each batch then frees the same fraction of every drive group's segments.
 void interleave_drive_groups(std::vector<SegmentUsage>& segments, const ShardAddress& shard) {
@@ -44,8 +51,8 @@ void interleave_drive_groups(std::vector<SegmentUsage>& segments, const ShardAdd
 std::vector<SegmentUsage> select_orphans(std::vector<SegmentUsage> segments, const RunList& runs, SegmentId floor) {
     const std::vector<SegmentId> held = list_live_segments(runs);
     std::erase_if(segments, [&](const SegmentUsage& segment) {
-        const bool is_below_floor = segment.id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
-        return !is_below_floor || std::ranges::binary_search(held, segment.id);
+        const bool is_final = segment.id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
+        return !is_final || std::ranges::binary_search(held, segment.id);
     });
     return segments;
 }
@@ -85,8 +92,13 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments) {
     for (const SegmentUsage& segment : segments) {
         local_bytes_.add_segment_bytes(jobs_.get_address().get_drive_groups(segment.id), segment.stored_bytes);
     }
-    co_await commit_segment_floor(segments);
-    if (!segments.empty()) {
+    co_await manifest_.commit_changes_locally();
+    while (!is_below_floor(segments, manifest_.get_local_segment_floor())) co_await manifest_.wait_for_local_commit();
+    if (manifest_.has_local_checkpoint()) {
+        co_await sleep_for(kReadGracePeriod);
+        dead_segments_.insert(dead_segments_.end(), segments.begin(), segments.end());
+        release_dead_segments();
+    } else if (!segments.empty()) {
         std::vector<Task<>> steps;
         steps.push_back(drop_local_copies(segments));
         steps.push_back(wait_until_checkpoint_is_copied());
@@ -96,11 +108,47 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments) {
     }
 }
 
+void SegmentDeleter::release_dead_segments() {
+    const UploadBacklog& backlog = *jobs_.get_upload_backlog();
+    std::vector<SegmentId> unuploaded_ids;
+    uint64_t unuploaded_bytes = 0;
+    for (const SegmentUsage& segment : dead_segments_) {
+        if (!backlog.contains_segment(segment.id)) continue;
+        unuploaded_ids.push_back(segment.id);
+        unuploaded_bytes += segment.stored_bytes;
+    }
+    // A full log needs the steps more than the pool needs the space.
+    if (unuploaded_bytes > kMaxDeadBacklogShare * manifest_.get_usage().stored_bytes && !log_.is_nearly_full())
+        manifest_.abandon_segments(unuploaded_ids);
+    const size_t released_count = std::erase_if(dead_segments_, [&](const SegmentUsage& segment) {
+        if (backlog.contains_segment(segment.id)) return false;
+        local_bytes_.add_segment_bytes(jobs_.get_address().get_drive_groups(segment.id),
+                                       -int64_t{segment.stored_bytes});
+        released_segments_.push_back({.id = segment.id});
+        return true;
+    });
+    if (released_count == 0) return;
+    segments_died_.notify_all();
+    if (!std::exchange(is_deleting_released_segments_, true)) scope_.spawn(delete_released_segments());
+}
+
+Task<> SegmentDeleter::delete_released_segments() {
+    while (!released_segments_.empty()) {
+        std::vector<SegmentUsage> segments = std::exchange(released_segments_, {});
+        co_await copy_segment_floor(segments);
+        co_await delete_objects(std::move(segments));
+    }
+    is_deleting_released_segments_ = false;
+}
+
 Task<> SegmentDeleter::commit_segment_floor(std::span<const SegmentUsage> segments) {
     co_await manifest_.commit_changes();
-    if (segments.empty() || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor)) co_return;
-    const SegmentId highest_id = std::ranges::max(segments, {}, &SegmentUsage::id).id;
-    while (manifest_.get_committed_segment_floor() <= highest_id) co_await manifest_.wait_for_commit();
+    while (!is_below_floor(segments, manifest_.get_committed_segment_floor())) co_await manifest_.wait_for_commit();
+}
+
+Task<> SegmentDeleter::copy_segment_floor(std::span<const SegmentUsage> segments) {
+    co_await commit_segment_floor(segments);
+    co_await wait_until_checkpoint_is_copied();
 }
 
 Task<> SegmentDeleter::wait_until_checkpoint_is_copied() {
@@ -232,13 +280,12 @@ Task<Status> SegmentDeleter::delete_orphans() {
         return deleting_segments_.contains(segment.id) || retained_segments_.contains(segment.id);
     });
     if (orphans->empty()) co_return Status();
-    co_await commit_segment_floor(*orphans);
-    if (co_await await_with_timeout(wait_until_checkpoint_is_copied(), kCheckpointCopyTimeout)) {
+    if (co_await await_with_timeout(copy_segment_floor(*orphans), kCheckpointCopyTimeout)) {
         co_await delete_objects(*std::move(orphans));
         co_return Status();
     }
-    CO_RETURN_IF_ERROR(co_await delete_orphans_without_upload(*std::move(orphans)));
-    co_await await_either(wait_until_checkpoint_is_copied(), sweep_request_.get_future());
+    CO_RETURN_IF_ERROR(co_await delete_orphans_without_upload(*orphans));
+    co_await await_either(copy_segment_floor(*orphans), sweep_request_.get_future());
     request_sweep();
     co_return Status();
 }

@@ -8,13 +8,13 @@ namespace vdarray {
 
 // Deletes the segments that the manifest no longer holds, and the orphans of crashed or deposed owners.
 //
-// The object store is not fenced. A segment is therefore deleted only if a committed checkpoint that has been copied to
+// The object store is not fenced. A segment is therefore deleted only if a durable checkpoint that has been copied to
 // the bucket omits it and has a higher segment floor: no checkpoint of this or any later owner can then refer to it.
 // A held segment is skipped: drives drop it as it is not live, and its objects become orphans. The bucket can have
 // holds that the catalog lacks, so a search for them precedes each deletion. Drives also drop a segment that a restore
 // point retains. Its id is remembered, because it is deleted seconds later, and a sweep lists the whole shard.
 //
-// The local copies need only the committed checkpoint, so the drives drop them earlier, by the live set.
+// The local copies need only the local checkpoint, so the drives drop them earlier, by the live set.
 class SegmentDeleter {
 public:
     SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
@@ -25,6 +25,8 @@ public:
     Task<> sweep_orphans();
     void request_sweep() { sweep_request_.set_value(); }
     void retry_retained_deletions();
+    // Frees the local copies of the segments that only the durable checkpoint needs. Call it periodically.
+    void release_dead_segments();
     // Returns once every segment that the manifest omits now is deleted, or held.
     Task<> delete_unreferenced_segments();
     // Resumes when the committed live set omits further segments that the drives should drop now.
@@ -36,9 +38,12 @@ public:
 
 private:
     Task<> delete_segments(std::vector<SegmentUsage> segments);
+    Task<> delete_released_segments();
     Task<> drop_local_copies(std::span<const SegmentUsage> segments);
     // Commits a checkpoint whose segment floor is above `segments`.
     Task<> commit_segment_floor(std::span<const SegmentUsage> segments);
+    // Also waits until the bucket has that checkpoint.
+    Task<> copy_segment_floor(std::span<const SegmentUsage> segments);
     Task<> wait_until_checkpoint_is_copied();
     // Requires that the checkpoint in the bucket omits `segments`.
     Task<> delete_objects(std::vector<SegmentUsage> segments);
@@ -61,6 +66,10 @@ private:
     DriveGroupBytes local_bytes_;  // Of the scheduled segments that are not dropped yet.
     uint64_t dropped_bytes_ = 0;
     Duration last_duration_{};
+    // The local checkpoint omits these two, but the durable one may not.
+    std::vector<SegmentUsage> dead_segments_;      // Still on the local disks.
+    std::vector<SegmentUsage> released_segments_;  // No longer there.
+    bool is_deleting_released_segments_ = false;
     Condition segments_died_;
     std::set<SegmentId> deleting_segments_;  // Those of the batches in flight.
     std::set<SegmentId> retained_segments_;

@@ -84,7 +84,13 @@ Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
     context_.allocator->refund_space(id, placement_,
                                      1 - 1.0 * size / (id.get_data_strip_count() * context_.strip_size));
     if (context_.size) context_.size->add_written_bytes(context_.reader.shard.get_drive_groups(id), size);
-    co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));
+    const ChunkReader& reader = context_.reader;
+    if (!reader.upload_backlog || !reader.upload_backlog->is_open()) {
+        co_await reader.storage.write_segment(reader.shard, id, std::move(data));
+    } else if (!co_await reader.storage.write_or_store_segment(reader.shard, id, std::move(data))) {
+        reader.upload_backlog->add_segment(id);
+        context_.metrics.deferred_segments.Increment();
+    }
     --in_flight_count_;
     counters_.segments.Increment();
     counters_.bytes.Increment(size);

@@ -18,6 +18,8 @@ public:
         : applied_sequence_(options.last_recovered_sequence),
           equal_map_cache_size_(options.map_cache_size),
           total_map_cache_size_(options.config.controller.map_cache_size),
+          may_defer_uploads_(
+              ((options.config.injection.upload_wait_controller_mask >> options.epoch.get_controller()) & 1U) == 0),
           jobs_(options),
           buffer_(options, jobs_),
           replay_(options, buffer_),
@@ -29,6 +31,7 @@ public:
           compactor_(options, jobs_, manifest_, deleter_),
           volume_usage_(options, jobs_, manifest_),
           scope_(options.runtime.executor) {
+        jobs_.get_upload_backlog()->set_open(may_defer_uploads_);
         scope_.spawn(run_background_work());
     }
 
@@ -87,6 +90,9 @@ public:
         if (space.controller_stored_bytes > 0) resize_map_cache(space.controller_stored_bytes);
         manifest_.dispose_retired_runs();
         jobs_.set_pool_space(space);
+        jobs_.get_upload_backlog()->set_open(may_defer_uploads_ && get_stored_fraction(space) < 1);
+        manifest_.start_uploads();
+        deleter_.release_dead_segments();
         compactor_.update_redundancy(publisher_.get_redundancy());
         volume_usage_.set_pool_space(space);
         const PoolSpace expected_space = forecast_.predict_space(space, compactor_.get_usage());
@@ -106,9 +112,12 @@ public:
         status.usage.released_bytes = volume_usage_.get_released_bytes() + volume_usage_.get_dropped_bytes();
         status.usage.outage_bytes = buffer_.get_outage_bytes();
         status.usage.deferred_bytes = buffer_.get_size() - buffer_.get_flushable_size();
-        if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
-            status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
-        }
+        status.unuploaded_bytes = flusher_.get_local_bytes();
+        const Instant now = scope_.get_executor().get_time();
+        Instant oldest_time = std::min(now, flusher_.get_oldest_local_time());
+        if (const auto& memtables = buffer_.get_memtables(); !memtables.empty())
+            oldest_time = std::min(oldest_time, memtables.front()->get_creation_time());
+        status.oldest_unflushed_age = now - oldest_time;
         status.redundancy = get_redundancy();
         status.plaintext_bytes = manifest_.get_plaintext_bytes();
         return status;
@@ -140,6 +149,7 @@ private:
 
     Task<> run_background_work() {
         co_await replay_.wait_for_headers();
+        manifest_.start_commits();
         flusher_.start_flushing();
         co_await manifest_.wait_until_open();
         compactor_.start_compacting();
@@ -150,6 +160,7 @@ private:
     Sequence applied_sequence_;
     const uint64_t equal_map_cache_size_;
     const uint64_t total_map_cache_size_;
+    const bool may_defer_uploads_;
     bool is_full_ = false;
     double space_backpressure_ = 0;
     SpaceForecast forecast_;

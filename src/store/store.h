@@ -28,8 +28,13 @@ public:
     virtual Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) = 0;
     // Returns unflushed records, in order. Takes little of the worker's time, and yields to other uses of the log.
     virtual Task<std::vector<Record>> load_records(RecordRun run) = 0;
-    // Returns once a root with `checkpoint` is committed. One call at a time, and only after the last header was read.
-    virtual Task<> commit_checkpoint(Checkpoint checkpoint) = 0;
+    // Each returns once a root with `checkpoint` is committed. One call at a time, and only after the last header was
+    // read. With `is_latest`, the durable checkpoint also replaces the local one.
+    virtual Task<> commit_checkpoint(Checkpoint checkpoint, bool is_latest) = 0;
+    virtual Task<> commit_local_checkpoint(Checkpoint checkpoint) = 0;
+    // Ends this epoch. The next one replays the log from the durable checkpoint. Does nothing while too few drives run
+    // for a takeover, so the caller repeats it.
+    virtual void return_to_durable_checkpoint(std::string_view cause) = 0;
     // Returns once the last committed checkpoint, or a later one, has been copied to the bucket.
     virtual Task<> wait_until_checkpoint_is_copied() = 0;
     // Reads the newest checkpoint in the bucket. Unlike the other calls, it can fail.
@@ -69,8 +74,9 @@ struct CapturedCheckpoint {
 struct StoreStatus {
     SpaceUsage usage;
     uint64_t replay_remaining_bytes = 0;  // Recovered payloads that are neither in memory nor flushed.
-    Duration oldest_unflushed_age{};
-    double write_buffer_fill = 0;  // The memory in use, in multiples of StoreOptions::write_buffer_size.
+    uint64_t unuploaded_bytes = 0;        // The records that only the local checkpoint covers.
+    Duration oldest_unflushed_age{};      // Counts those records too.
+    double write_buffer_fill = 0;         // The memory in use, in multiples of StoreOptions::write_buffer_size.
     bool is_full = false;
     std::vector<VolumeUsage> volumes;  // Ascending. Omits the volumes without flushed data.
     uint64_t snapshot_bytes = 0;       // The stored bytes of the blocks that only snapshots see.
@@ -93,6 +99,7 @@ struct StoreOptions {
     uint32_t shard_count = 1;
     Epoch epoch;
     Checkpoint checkpoint;
+    std::optional<Checkpoint> durable_checkpoint;  // Present if `checkpoint` is a local one.
     Sequence last_recovered_sequence = 0;  // Records after checkpoint.flushed_sequence up to this one are in `log`.
     uint64_t write_buffer_size = 0;
     uint64_t map_cache_size = 0;
@@ -127,7 +134,7 @@ public:
     // Flushes every record applied so far, without waiting for a full segment.
     virtual void request_flush() = 0;
     // Flushes the records up to `sequence` apart from the later ones, none of which may have been applied. Calls
-    // `on_capture`, possibly at once, with a committed checkpoint that ends there, before any of its segments is
+    // `on_capture`, possibly at once, with a durable checkpoint that ends there, before any of its segments is
     // deleted.
     virtual void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) = 0;
     // Deletes the segments that were kept only because they were retained.

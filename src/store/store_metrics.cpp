@@ -23,6 +23,8 @@ StoreMetrics::StoreMetrics(Metrics& metrics)
           metrics.get_counter("store_compression_output_bytes_total", "Bytes of flushed blocks after compression.")),
       collection_passes(metrics.get_counter("store_collection_passes_total", "Garbage collection passes completed.")),
       deleted_segments(metrics.get_counter("store_deleted_segments_total", "Segments deleted, including orphans.")),
+      deferred_segments(metrics.get_counter("store_deferred_segments_total",
+                                            "Segments that were stored on the drives while uploads were stalled.")),
       map_reads(metrics.get_counter("store_map_reads_total", "Block map pages and partitions read on cache misses.")),
       read_errors(metrics.get_counter("store_read_errors_total", "Reads of flushed data that no source could serve.")) {
 }

@@ -27,6 +27,7 @@ struct StoreMetrics {
     prometheus::Counter& compression_output_bytes;
     prometheus::Counter& collection_passes;
     prometheus::Counter& deleted_segments;
+    prometheus::Counter& deferred_segments;
     prometheus::Counter& map_reads;
     prometheus::Counter& read_errors;
 };

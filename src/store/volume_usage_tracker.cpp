@@ -119,7 +119,7 @@ Task<> VolumeUsageTracker::track_runs() {
     adopt_base_run();
     scope_.spawn(scan_periodically());
     for (;;) {
-        co_await manifest_.wait_for_commit();
+        co_await manifest_.wait_for_local_commit();
         if (!is_base_run_adopted()) adopt_base_run();
     }
 }

@@ -13,6 +13,7 @@ constexpr size_t kMinMemtableCount = 3;  // One fills while two are flushed.
 // A memtable that overflows its segment causes a nearly empty second one, so the ratio is used with a margin.
 constexpr double kCompressionRatioMargin = 0.92;
 constexpr size_t kMaxRecordsPerFetch = 128;
+constexpr size_t kConcurrentFetchCount = 4;
 // So that the load, the upload and the commit of small memtables overlap, even if their indexes fill the write buffer.
 constexpr uint64_t kMinFlushWindowSize = kMinMemtableCount * kMaxRecordPayload;
 // Flushes finish out of order under any load, so a shorter wait for a commit is no sign of an outage.
@@ -129,7 +130,20 @@ Task<> WriteBuffer::fetch_missing_records(FetchedRecords& fetched) {
     std::vector<Sequence> sequences = std::exchange(fetched.missing_sequences, {});
     std::ranges::sort(sequences);
     sequences.erase(std::unique(sequences.begin(), sequences.end()), sequences.end());
-    sequences.resize(std::min(sequences.size(), kMaxRecordsPerFetch));
+    // The caller fills all its blocks again after each call, so one call fetches every record.
+    for (std::span remaining(sequences); !remaining.empty();) {
+        std::vector<Task<>> fetches;
+        while (!remaining.empty() && fetches.size() < kConcurrentFetchCount) {
+            const std::span batch = remaining.first(std::min(remaining.size(), kMaxRecordsPerFetch));
+            remaining = remaining.subspan(batch.size());
+            fetches.push_back(fetch_records({batch.begin(), batch.end()}, fetched));
+        }
+        co_await await_all(std::move(fetches));
+    }
+}
+
+Task<> WriteBuffer::fetch_records(std::vector<Sequence> sequences, FetchedRecords& fetched) {
+    if (is_flushed(sequences.front())) co_return;
     const auto add_records = [&](std::vector<Record> records) {
         for (Record& record : records) fetched.records.emplace(Sequence{record.header.sequence}, std::move(record));
     };
@@ -140,9 +154,7 @@ Task<> WriteBuffer::fetch_missing_records(FetchedRecords& fetched) {
 }
 
 Task<> WriteBuffer::wait_until_flushed(Sequence sequence) {
-    while (!memtables_.empty() && memtables_.front()->get_first_sequence() <= sequence) {
-        co_await memtable_removed_.wait();
-    }
+    while (!is_flushed(sequence)) co_await memtable_removed_.wait();
 }
 
 bool WriteBuffer::is_flush_deferred() const {

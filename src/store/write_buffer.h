@@ -35,7 +35,7 @@ public:
     // `last_sequence`. If that adds to fetched.missing_sequences, `images` is invalid.
     void fill_blocks(const VersionFilter& filter, uint64_t offset, std::span<BlockImage> images, Sequence last_sequence,
                      FetchedRecords& fetched) const;
-    // Reads some of the missing records from the log, unless one is flushed first. Clears fetched.missing_sequences.
+    // Reads the missing records from the log, but can omit any once one is flushed. Clears fetched.missing_sequences.
     Task<> fetch_missing_records(FetchedRecords& fetched);
 
     const MemtableQueue& get_memtables() const { return memtables_; }
@@ -93,6 +93,10 @@ private:
     void freeze_active_memtable();
     void add_evicted_memtable(Memtable& memtable);
     Task<> load_memtable(Memtable& memtable, size_t round, Duration delay);
+    Task<> fetch_records(std::vector<Sequence> sequences, FetchedRecords& fetched);
+    bool is_flushed(Sequence sequence) const {
+        return memtables_.empty() || memtables_.front()->get_first_sequence() > sequence;
+    }
     Task<> wait_until_flushed(Sequence sequence);
 
     StoreLog& log_;

@@ -40,6 +40,7 @@ void BucketDamage::keep_segments_readable(bool excludes_failed_drives) {
     const auto is_available = [&](const StripKey& key) {
         if (bucket_.objects.contains(format_object_key(key))) return true;
         return std::ranges::count(excluded_drives, key.drive) == 0 &&
+               !scenario_.live_data_monitor.has_local_checkpoint(key.shard) &&
                scenario_.array.drives[key.drive].has_valid_strip(key);
     };
     for (const auto& [name, data] : lost_objects_) {

@@ -34,6 +34,7 @@ protected:
             tunables.config.controller.write_buffer_size = 128 * kKiB;
             tunables.bucket_latency = {.minimum = 150ms, .maximum = 200ms};
             tunables.workload.think_time = 200ms;
+            make_flush_wait_for_bucket(tunables);
         };
         return run_seed(GetParam(), options).violation;
     }
@@ -158,7 +159,11 @@ TEST_P(CampaignRegressionTest, WritesContinueWhileOneUploadKeepsFailing) {
         EXPECT_GT(script.scenario.get_status(0).value().shards.at(0).usage.unflushed_bytes, 512 * kKiB);
         denials.clear();
     };
-    RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .log_size = 32 * kMiB, .has_hosts = true});
+    RunOptions options = make_run_options({.steps = steps,
+                                           .shard_count = 2,
+                                           .log_size = 32 * kMiB,
+                                           .is_flush_waiting_for_bucket = true,
+                                           .has_hosts = true});
     options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
         configure(tunables);
         tunables.config.controller.write_buffer_size = 256 * kKiB;

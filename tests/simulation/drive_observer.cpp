@@ -1,5 +1,8 @@
 #include "simulation/drive_observer.h"
 
+#include "common/checksum.h"
+#include "format/record.h"
+
 namespace vdarray {
 
 constexpr Duration kReplyTimeout = 20ms;
@@ -25,6 +28,23 @@ Task<std::optional<typename Request::Reply>> DriveObserver::call_drive(size_t dr
 
 Task<std::optional<DriveHeartbeat::Reply>> DriveObserver::query_report(size_t drive) {
     return call_drive(drive, DriveHeartbeat{});
+}
+
+Task<> DriveObserver::fill_log(size_t drive, Epoch owner_epoch) {
+    const Buffer payload = Buffer::copy_from(Bytes(kBlockSize));
+    for (Sequence sequence = Sequence{1} << 40;; ++sequence) {
+        const RecordHeader header{.epoch = Epoch{1},
+                                  .sequence = sequence,
+                                  .length = kBlockSize,
+                                  .payload_checksum = compute_crc32c(payload),
+                                  .commit_distance = 1};
+        const Buffer fragment = Buffer::allocate(get_fragment_size(header));
+        std::array<uint8_t*, kDriveGroupSize> destinations{};
+        destinations[drive % kDriveGroupSize] = fragment.data();
+        encode_fragments({header, payload}, destinations);
+        if ((co_await clients_[drive]->get_channel()->call(Append{owner_epoch}, fragment)).value().body.is_log_full)
+            co_return;
+    }
 }
 
 Task<std::optional<Member>> DriveObserver::query_member(size_t drive) {

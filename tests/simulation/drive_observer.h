@@ -23,6 +23,8 @@ public:
     Task<std::vector<QueryShard::Reply>> query_shard(ShardId shard);
     // The same, indexed by slot.
     Task<SlotReplies> query_slots(QueryShard request);
+    // Uses up the ring of `drive`, with the space of takeovers, for records of shard 0 that no root assigns.
+    Task<> fill_log(size_t drive, Epoch owner_epoch);
     // Does for one shard what `array create` does. Every drive of its drive group must be blank and running.
     Task<> create_empty_shard(ShardId shard);
 

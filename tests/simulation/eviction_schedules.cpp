@@ -9,6 +9,7 @@ RunOptions make_small_buffer_options(std::function<void(Script&)> steps) {
         edit(tunables);
         tunables.config.controller.write_buffer_size = 4 * kMaxRecordPayload;
         tunables.workload.request_timeout = 60s;
+        make_flush_wait_for_bucket(tunables);
     };
     return options;
 }
@@ -54,7 +55,12 @@ void lose_two_holders_of_evicted_records(Script& script) {
 
 }  // namespace
 
-RunOptions make_eviction_options() { return {.edit_tunables = add_bucket_outages}; }
+RunOptions make_eviction_options() {
+    return {.edit_tunables = [](Tunables& tunables) {
+        add_bucket_outages(tunables);
+        make_flush_wait_for_bucket(tunables);
+    }};
+}
 
 RunOptions make_overtaken_fetch_options() { return make_small_buffer_options(flush_a_record_during_its_fetch); }
 

@@ -10,6 +10,7 @@ namespace vdarray {
 
 // Checks throughout a run, against manifests that it reads from the drives' roots and its own archive of uploads:
 //   live copies      No node removes a valid local copy or an object of a live segment, or a strip that is not its own.
+//                    Around a local checkpoint, the segments of the durable one need only their objects.
 //   retention        No node deletes an object of the newest restore point.
 //   truthful status  No controller reports `healthy` for long while a live strip lacks a copy.
 class LiveDataMonitor {
@@ -22,11 +23,14 @@ public:
     void protect_array(ArrayId array_id) { protected_arrays_.insert(array_id); }
     // For a schedule after which the drives' roots are not the array's latest.
     void stop_checks() { tasks_.cancel_all(); }
+    // Also true if only a return to the durable checkpoint would make it live.
     bool may_be_live(const StripKey& key) const {
-        return !first_removals_.contains({key.array_id, key.shard, key.segment});
+        return find_final_removal({key.array_id, key.shard, key.segment}) == nullptr;
     }
+    // True if the last roots that were seen had one. Its drives can then drop strips of the durable checkpoint.
+    bool has_local_checkpoint(ShardId shard) const { return shards_with_local_checkpoint_.contains(shard); }
     bool is_in_newest_restore_point(const StripKey& key) const;
-    // The uploaded strips that may be live.
+    // The uploaded strips of the segments of which no node has removed a copy.
     std::vector<StripKey> list_undeleted_strips() const;
     // Returns the names of the absent objects and files of live strips, and of the shards without a root copy.
     Task<std::set<std::string>> list_missing_copies();
@@ -35,7 +39,10 @@ public:
 
 private:
     using SegmentName = std::tuple<ArrayId, ShardId, SegmentId>;
+    using Removal = std::pair<Duration, std::string>;  // The time and a description.
 
+    // Returns the first removal that implies that no checkpoint has the segment, or null.
+    const Removal* find_final_removal(const SegmentName& name) const;
     void record_file_removal(size_t drive, const std::string& name, const Buffer& data);
     void record_removal(const StripKey& key, const std::string& description);
     // Gives nullopt unless the result is at least as new as every manifest that was committed before the call.
@@ -51,7 +58,10 @@ private:
     SimulatedArray& array_;
     DriveObserver& observer_;
     std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kWideSegmentWidth>> archive_;
-    std::map<SegmentName, std::pair<Duration, std::string>> first_removals_;  // The time and a description.
+    std::map<SegmentName, Removal> first_removals_;
+    std::map<SegmentName, Removal> first_deletions_;      // Of objects only.
+    std::map<ShardId, Duration> local_checkpoint_times_;  // When a root last had one.
+    std::set<ShardId> shards_with_local_checkpoint_;
     std::vector<StripKey> uploaded_strips_;
     std::set<SegmentName> deleted_segments_;  // A node has deleted one of their objects.
     std::map<ArrayId, std::pair<RestorePointKey, std::set<SegmentName>>> newest_restore_points_;

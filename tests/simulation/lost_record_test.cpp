@@ -146,14 +146,14 @@ private:
     std::unique_ptr<BlockClient> client_;
 };
 
-void expect_success(const std::function<void(LostRecordScript&)>& steps) {
-    const auto run_steps = [&](Script& script) {
+void expect_success(const std::function<void(LostRecordScript&)>& steps,
+                    DirectedSchedule schedule = {.log_size = 16 * kMiB}) {
+    schedule.steps = [&](Script& script) {
         LostRecordScript volume(script);
         steps(volume);
     };
     for (const uint64_t seed : {1, 2, 3}) {
-        EXPECT_EQ(run_seed(seed, make_run_options({.steps = run_steps, .log_size = 16 * kMiB})).violation, std::nullopt)
-            << "seed " << seed;
+        EXPECT_EQ(run_seed(seed, make_run_options(schedule)).violation, std::nullopt) << "seed " << seed;
     }
 }
 
@@ -229,23 +229,25 @@ TEST(LostRecordTest, StatusNamesTheVolumeBeforeAnyReadFails) {
 }
 
 TEST(LostRecordTest, StatusNamesTheVolumeWhileAnUnflushedLostWriteIsNotOverwritten) {
-    expect_success([](LostRecordScript& volume) {
-        const auto count_unreadable_volumes = [&] {
-            volume.script.wait_for(2s);
-            return volume.script.scenario.get_status(1).value().shards[0].redundancy.unreadable_volumes.size();
-        };
-        volume.script.set_bucket_reachable(false);
-        volume.write_sectors(0, 8, 'a');
-        volume.write_sectors(8, 8, 'b');
-        volume.destroy_record(0);
-        volume.script.injector.heal(volume.fail_over_without_replay());
-        volume.force_takeover();
-        volume.write_sectors(1, 15, 0);
-        EXPECT_EQ(count_unreadable_volumes(), 1);
-        volume.write_sectors(0, 1, 0);
-        EXPECT_EQ(count_unreadable_volumes(), 0);
-        volume.script.set_bucket_reachable(true);
-    });
+    expect_success(
+        [](LostRecordScript& volume) {
+            const auto count_unreadable_volumes = [&] {
+                volume.script.wait_for(2s);
+                return volume.script.scenario.get_status(1).value().shards[0].redundancy.unreadable_volumes.size();
+            };
+            volume.script.set_bucket_reachable(false);
+            volume.write_sectors(0, 8, 'a');
+            volume.write_sectors(8, 8, 'b');
+            volume.destroy_record(0);
+            volume.script.injector.heal(volume.fail_over_without_replay());
+            volume.force_takeover();
+            volume.write_sectors(1, 15, 0);
+            EXPECT_EQ(count_unreadable_volumes(), 1);
+            volume.write_sectors(0, 1, 0);
+            EXPECT_EQ(count_unreadable_volumes(), 0);
+            volume.script.set_bucket_reachable(true);
+        },
+        {.log_size = 16 * kMiB, .is_flush_waiting_for_bucket = true});
 }
 
 TEST(LostRecordTest, NewOwnerReportsNoCompleteResultBeforeItFindsAFlushedLostWrite) {
@@ -343,17 +345,19 @@ TEST(LostRecordTest, WritesBetweenManyRunsOfLostRecordsAreKept) {
 
 // The root has too few ranges for these runs, and the logs have no room for copies of the records between them.
 TEST(LostRecordTest, WritesBehindLostRecordsInFullLogsAreDroppedOnlyOnRequest) {
-    expect_success([](LostRecordScript& volume) {
-        volume.script.set_bucket_reachable(false);
-        for (int count = 0; count < 1900; ++count) {
-            volume.write_sectors(0, 1, 'a');
-            volume.write_sectors(1, 14, 'b');  // Partial blocks are not compressed.
-        }
-        volume.destroy_record(0);
-        volume.script.injector.heal(volume.fail_over_without_replay());
-        volume.expect_refusal_and_drop_later_writes();
-        EXPECT_EQ(volume.read_sectors(2), "00");
-    });
+    expect_success(
+        [](LostRecordScript& volume) {
+            volume.script.set_bucket_reachable(false);
+            for (int count = 0; count < 1900; ++count) {
+                volume.write_sectors(0, 1, 'a');
+                volume.write_sectors(1, 14, 'b');  // Partial blocks are not compressed.
+            }
+            volume.destroy_record(0);
+            volume.script.injector.heal(volume.fail_over_without_replay());
+            volume.expect_refusal_and_drop_later_writes();
+            EXPECT_EQ(volume.read_sectors(2), "00");
+        },
+        {.log_size = 16 * kMiB, .is_flush_waiting_for_bucket = true});
 }
 
 }  // namespace

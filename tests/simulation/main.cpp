@@ -44,6 +44,8 @@ int main(int argument_count, char** arguments) {
     app.add_flag_callback(
         "--spares-with-upgrade", [&] { options = make_random_spare_options(/*has_upgrade=*/true); },
         "As --spares, during a rolling upgrade");
+    app.add_flag_callback(
+        "--outages", [&] { options = {.edit_tunables = add_bucket_outages}; }, "Add long outages of the bucket");
     bool is_wide = false;
     app.add_flag("--wide", is_wide, "Write segments of 12 data and 2 parity strips");
     uint32_t append_thread_count = 0;

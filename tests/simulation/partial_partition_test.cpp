@@ -60,7 +60,8 @@ TEST(PartialPartitionTest, OwnerThatReachesTooFewFragmentsOfARecordYields) {
                 return find_lagging_members(1) == 0 ? "" : "controller 1 has not flushed the record";
             });
         };
-        RunOptions options = make_run_options({.steps = steps, .flush_age = 100ms});
+        RunOptions options =
+            make_run_options({.steps = steps, .flush_age = 100ms, .is_flush_waiting_for_bucket = true});
         options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
             configure(tunables);
             tunables.config.controller.write_buffer_size = 256 * kKiB;

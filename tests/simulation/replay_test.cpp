@@ -39,6 +39,7 @@ void run_steps(std::function<void(Script&)> steps) {
         tunables.config.controller.write_buffer_size = kWriteBufferSize;
         tunables.config.controller.worker_count = 2;
         tunables.config.controller.reserve_failover_workers = true;
+        make_flush_wait_for_bucket(tunables);
         tunables.config.store.strip_size = 16 * kKiB;
     };
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);

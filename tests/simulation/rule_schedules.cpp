@@ -6,6 +6,7 @@
 #include "simulation/bucket_schedules.h"
 #include "simulation/encryption_schedules.h"
 #include "simulation/eviction_schedules.h"
+#include "simulation/local_checkpoint_schedules.h"
 #include "simulation/reservation_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_point_schedules.h"
@@ -485,6 +486,13 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(WaitForSilentDrives), "I/O error",
                       {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),
         make_random(RULE(RelocationBelowNewerWrites), linearizability),
+        {RULE(ReturnToDurableCheckpoint), "I/O error", make_random_local_checkpoint_options(), kDirectedSeedCount},
+        make_directed(RULE(TrimOnlyToDurableCheckpoint), "recovery",
+                      {.steps = wipe_every_local_disk_in_a_power_cut, .flush_age = 100ms}),
+        make_directed(RULE(UploadBeforeDurableCheckpoint), "recovery",
+                      {.steps = wipe_every_local_disk_in_a_power_cut, .flush_age = 100ms}),
+        make_directed(RULE(KeepStripsUntilUploaded), "local checkpoint",
+                      {.steps = take_over_a_local_checkpoint, .flush_age = 100ms}),
         make_directed(RULE(PauseWritesAtBarrier), "consistent snapshots", make_delayed_barrier_schedule(3ms)),
         make_directed(RULE(AbandonExpiredBarrier), "consistent snapshots", make_delayed_barrier_schedule(15ms)),
         {RULE(FindNewerVersionInBase), "immutable snapshots", make_random_snapshot_options(), kRandomSeedCount},

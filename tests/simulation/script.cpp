@@ -29,6 +29,7 @@ void configure(Tunables& tunables, const DirectedSchedule& schedule) {
     }
     tunables.config.array.shard_count = schedule.shard_count;
     tunables.config.store.flush_age = schedule.flush_age;
+    if (schedule.is_flush_waiting_for_bucket) make_flush_wait_for_bucket(tunables);
     if (schedule.log_size) tunables.config.log.device_size = *schedule.log_size;
 }
 

@@ -59,7 +59,8 @@ struct DirectedSchedule {
     size_t added_drive_group_count = 0;  // See Tunables.
     Duration flush_age = 1h;
     std::optional<uint64_t> log_size;
-    bool has_hosts = false;  // For Scenario::start_load.
+    bool is_flush_waiting_for_bucket = false;  // See make_flush_wait_for_bucket.
+    bool has_hosts = false;                    // For Scenario::start_load.
 };
 
 // After the steps, the run heals every fault and, unless too many logs were lost, reads back every volume.

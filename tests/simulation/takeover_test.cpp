@@ -25,7 +25,7 @@ void fill_last_three_logs(Script& script, RecordedConnection* connection) {
         const DriveHeartbeat::Reply report = script.scenario.get_status(0).value().drives[6].report;
         return static_cast<double>(report.log_used_bytes) / static_cast<double>(report.log_capacity_bytes);
     };
-    for (const auto& [drives, fill] : {std::pair(Script::Drives{0, 1}, 0.44), {{2, 3}, 0.97}}) {
+    for (const auto& [drives, fill] : {std::pair(Script::Drives{0, 1}, 0.44), {{2, 3}, 0.95}}) {
         const Script::FaultId fault = script.partition(0, drives);
         script.wait_for(1500ms);
         for (int count = 0; get_log_fill() < fill; ++count) {
@@ -37,23 +37,47 @@ void fill_last_three_logs(Script& script, RecordedConnection* connection) {
     }
 }
 
-// Leaves the rings of drives 4 to 6 without any free space, and a record for range 0 on drives 1 to 3 only.
-void exhaust_log_reserve(Script& script) {
+// Leaves drives 4 to 6 without any space for the owner, and a record for range 0 on drives 1 to 3 only.
+void take_over_full_logs(Script& script, bool has_space_for_takeover) {
     RecordedConnection* connection = script.connect(0);
     script.set_bucket_reachable(false);
     ASSERT_NO_FATAL_FAILURE(fill_last_three_logs(script, connection));
-    for (int count = 0; count < 70; ++count) {
+    const auto sum_used_bytes = [&] {
+        const ArrayStatus status = script.scenario.get_status(0).value();
+        uint64_t size = 0;
+        for (const size_t drive : {4, 5, 6}) size += status.drives[drive].report.log_used_bytes;
+        return size;
+    };
+    for (uint64_t used_bytes = 0; used_bytes < sum_used_bytes();) {
+        used_bytes = sum_used_bytes();
         const Script::FaultId fault = script.partition(0, {0});
         script.start_write(connection);
         script.wait_for(1500ms);
         script.injector.heal(fault);
         script.wait_for(1500ms);
     }
+    const Epoch epoch = script.scenario.get_status(0).value().shards[0].epoch;
+    for (size_t drive = 4; drive < kDriveGroupSize && !has_space_for_takeover; ++drive)
+        ASSERT_TRUE(script.context.try_run_task(script.scenario.observer.fill_log(drive, epoch), 1s));
     script.injector.crash_drive(0, CrashMode::kPowerLoss, LogDamage::kBlank);
     script.start_write(connection);
     script.crash_controller(0);
     script.wait_for(3s);
+}
+
+// As many takeovers during one outage would.
+void exhaust_log_reserve(Script& script) {
+    ASSERT_NO_FATAL_FAILURE(take_over_full_logs(script, /*has_space_for_takeover=*/false));
     ASSERT_EQ(script.scenario.get_status(1).value().shards[0].outage.cause, OutageCause::kFullLogs);
+}
+
+TEST(FullLogTest, TakeoverRepairsTheTailInSpaceThatNoOwnerCanUse) {
+    const auto steps = [](Script& script) {
+        take_over_full_logs(script, /*has_space_for_takeover=*/true);
+        script.read(script.connect(1), 0);
+        EXPECT_TRUE(is_last_request_complete(script, 0));
+    };
+    expect_success({.steps = steps, .log_size = 8 * kMiB});
 }
 
 TEST(FullLogTest, TakeoverFlushesTheRecordsThatItCannotRepair) {

@@ -103,6 +103,10 @@ void add_bucket_outages(Tunables& tunables) {
     tunables.config.controller.write_buffer_size = 128 * kKiB;
 }
 
+void make_flush_wait_for_bucket(Tunables& tunables) {
+    tunables.config.injection.upload_wait_controller_mask = (1U << kControllerCount) - 1;
+}
+
 void use_wide_segments(Tunables& tunables) {
     Config& config = tunables.config;
     config.store.segment_width = kWideSegmentWidth;

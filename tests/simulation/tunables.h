@@ -48,6 +48,8 @@ Config make_base_config(size_t drive_group_count);
 Tunables generate_tunables(SimulationRandom& random);
 // Makes each round of random faults start during a bucket outage that has overflowed the write buffers.
 void add_bucket_outages(Tunables& tunables);
+// As on full local disks, an outage then keeps the writes only in the log.
+void make_flush_wait_for_bucket(Tunables& tunables);
 // Gives an array of one drive group 2 or 3 of them. A quarter of the seeds have mixed widths.
 void use_wide_segments(Tunables& tunables);
 std::string describe_tunables(const Tunables& tunables);

@@ -147,7 +147,7 @@ Task<std::vector<Record>> FakeStoreLog::load_records(RecordRun run) {
     return copy_records(std::move(sequences));
 }
 
-Task<> FakeStoreLog::commit_checkpoint(Checkpoint checkpoint) {
+Task<> FakeStoreLog::commit_checkpoint(Checkpoint checkpoint, bool /*is_latest*/) {
     ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "state size={}", checkpoint.state.size());
     co_await confirm_epoch();
     ASSERT_INVARIANT(next_header_sequence_ > last_recovered_sequence_, "header {} is unread", next_header_sequence_);

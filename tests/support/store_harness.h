@@ -71,7 +71,10 @@ public:
     Task<> scan_recovered_headers(HeaderConsumer consumer) override;
     Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) override;
     Task<std::vector<Record>> load_records(RecordRun run) override;
-    Task<> commit_checkpoint(Checkpoint checkpoint) override;
+    Task<> commit_checkpoint(Checkpoint checkpoint, bool is_latest) override;
+    // FakeSegmentStorage defers no upload.
+    Task<> commit_local_checkpoint(Checkpoint /*checkpoint*/) override { std::abort(); }
+    void return_to_durable_checkpoint(std::string_view /*cause*/) override { std::abort(); }
     Task<> wait_until_checkpoint_is_copied() override;
     Task<Result<Checkpoint>> read_copied_checkpoint() override { co_return state_.copied_checkpoint; }
     Task<> find_holds() override { co_return; }

@@ -1418,7 +1418,8 @@ components:
         is_key_missing: {type: boolean, description: Whether its key file lacks the key that a restart needs.}
         is_leader: {type: boolean, description: Whether it owns the catalog.}
         shard_count: {type: integer}
-        unflushed_bytes: {type: integer}
+        unflushed_bytes: {type: integer, description: Acknowledged writes that the bucket lacks.}
+        unuploaded_bytes: {type: integer, description: The part of unflushed_bytes that is in segments on the local disks.}
         replay_remaining_bytes: {type: integer, description: Bytes recovered at a takeover that are neither in memory nor flushed.}
         host: {type: string}
         nbd_port: {type: integer}

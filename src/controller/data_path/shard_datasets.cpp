@@ -31,13 +31,13 @@ std::vector<VolumeDataset> list_datasets(const VersionTree& tree, const std::set
 }  // namespace
 
 ShardDatasets::ShardDatasets(const Root& root, const Catalog& catalog)
-    : shard_(root.shard), retained_(root.checkpoint.retained_snapshots) {
-    const Generation flushed_generation = get_checkpoint_generation(root.checkpoint);
+    : shard_(root.shard), retained_(root.get_latest_checkpoint().retained_snapshots) {
+    const Generation flushed_generation = get_checkpoint_generation(root.get_latest_checkpoint());
     for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
         if (!snapshot.is_pending() && snapshot.generation > flushed_generation)
             unmarked_generations_.insert(snapshot.generation);
     }
-    const std::optional<RetainedHeads>& heads = root.checkpoint.retained_heads;
+    const std::optional<RetainedHeads>& heads = root.get_latest_checkpoint().retained_heads;
     const VersionTree& tree = *catalog.version_tree;
     for (const VolumeDataset dataset : list_datasets(tree, list_families(catalog, shard_))) {
         if (dataset.is_head() && heads && heads->is_head_omitted(dataset.branch)) damaged_heads_.insert(dataset.branch);

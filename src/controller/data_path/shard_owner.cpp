@@ -83,7 +83,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       writers_(options.runtime.random),
       crossing_writes_(shard.holders.get_last_sequence()),
       load_(executor_, options.config.array.heartbeat_interval),
-      is_replaying_headers_(!shard.holders.slots.empty()),
+      is_replaying_headers_(shard.holders.get_last_sequence() > shard.root.get_latest_checkpoint().flushed_sequence),
       max_write_pause_(options.config.array.failure_timeout / 2),
       write_pause_(executor_),
       admission_timer_(executor_),
@@ -115,7 +115,8 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .log_drive_group = options.batcher.get_drives().get_index(),
          .shard_count = catalog_->shard_count,
          .epoch = root.epoch,
-         .checkpoint = root.checkpoint,
+         .checkpoint = root.get_latest_checkpoint(),
+         .durable_checkpoint = root.local_checkpoint ? std::optional(root.checkpoint) : std::nullopt,
          .last_recovered_sequence = log_.get_last_recovered_sequence(),
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
          .map_cache_size = limits.map_cache_size / catalog_->shard_count});
@@ -124,7 +125,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     holds_.emplace(ShardHolds::Options{*stored_roots_, log_, *store_, catalog_->shard_count});
     markers_.emplace(ShardMarkers::Options{*stored_roots_, log_, *store_, marker_gate_, *holds_, catalog_});
     // A takeover from old log devices can have lost markers. New writes would then belong to existing snapshots.
-    if (const Generation flushed = get_checkpoint_generation(root.checkpoint);
+    if (const Generation flushed = get_checkpoint_generation(root.get_latest_checkpoint());
         flushed + 1 < catalog_->branches.next_generation) {
         if (const Generation last = find_last_marked_generation(*catalog_); last > flushed)
             barrier_.repeat_marker(last);
@@ -472,7 +473,20 @@ Task<std::vector<Record>> ShardOwner::load_records(RecordRun run) {
     return log_.load_records(run, *thread.tasks, *thread.log_reader);
 }
 
-Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
+Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint, bool is_latest) {
+    AppliedPieceTable::Entries pieces = complete_checkpoint(checkpoint, datasets_, markers_->get_retained_catalog());
+    co_await log_.commit_checkpoint(std::move(checkpoint), std::move(pieces), is_latest);
+}
+
+// It can follow a marker whose durable checkpoint must still retain the datasets of an earlier catalog.
+Task<> ShardOwner::commit_local_checkpoint(Checkpoint checkpoint) {
+    ShardDatasets datasets = datasets_;
+    AppliedPieceTable::Entries pieces = complete_checkpoint(checkpoint, datasets, *catalog_);
+    co_await log_.commit_local_checkpoint(std::move(checkpoint), std::move(pieces));
+}
+
+AppliedPieceTable::Entries ShardOwner::complete_checkpoint(Checkpoint& checkpoint, ShardDatasets& datasets,
+                                                           const Catalog& retained_catalog) {
     ASSERT_INVARIANT(!is_replaying_headers_, "checkpoint at sequence={} before the recovered headers were read",
                      checkpoint.flushed_sequence);
     ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
@@ -488,9 +502,9 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
     checkpoint.highest_data_key = cipher_.get_active_key_number();
     const size_t used_size =
         encode(checkpoint).size() + encode(applied_pieces.get_entries()).size() + kReservedRootSize;
-    datasets_.describe_checkpoint(checkpoint, markers_->get_retained_catalog(),
-                                  kMaxDataRootSize - std::min(kMaxDataRootSize, used_size));
-    co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces.get_entries());
+    datasets.describe_checkpoint(checkpoint, retained_catalog,
+                                 kMaxDataRootSize - std::min(kMaxDataRootSize, used_size));
+    return applied_pieces.get_entries();
 }
 
 Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
@@ -545,6 +559,7 @@ ShardStatus ShardOwner::get_status() const {
             .usage = store.usage,
             .volumes = store.volumes,
             .replay_remaining_bytes = store.replay_remaining_bytes,
+            .unuploaded_bytes = store.unuploaded_bytes,
             .oldest_unflushed_age = store.oldest_unflushed_age,
             .restore_point_age = log_.get_restore_point_age(),
             .write_buffer_fill = store.write_buffer_fill,
@@ -562,8 +577,9 @@ ShardStatus ShardOwner::get_status() const {
             .wait = get_wait(),
             .snapshot_bytes = store.snapshot_bytes,
             .damaged_snapshots = std::move(damaged_snapshots),
-            .plaintext_bytes = store.plaintext_bytes +
-                               (plaintext_removal_ <= PlaintextRemoval::kFlushing ? store.usage.unflushed_bytes : 0),
+            .plaintext_bytes = store.plaintext_bytes + (plaintext_removal_ <= PlaintextRemoval::kFlushing
+                                                            ? store.usage.unflushed_bytes + store.unuploaded_bytes
+                                                            : 0),
             .is_plaintext_removed = plaintext_removal_ == PlaintextRemoval::kComplete};
 }
 

@@ -76,7 +76,9 @@ private:
     Task<> scan_recovered_headers(HeaderConsumer consumer) override;
     Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) override;
     Task<std::vector<Record>> load_records(RecordRun run) override;
-    Task<> commit_checkpoint(Checkpoint checkpoint) override;
+    Task<> commit_checkpoint(Checkpoint checkpoint, bool is_latest) override;
+    Task<> commit_local_checkpoint(Checkpoint checkpoint) override;
+    void return_to_durable_checkpoint(std::string_view cause) override { log_.return_to_durable_checkpoint(cause); }
     Task<> wait_until_checkpoint_is_copied() override;
     Task<Result<Checkpoint>> read_copied_checkpoint() override;
     Task<> find_holds() override;
@@ -85,6 +87,9 @@ private:
     bool is_segment_held(const SegmentId& segment) const override { return holds_->is_segment_held(segment); }
     bool is_segment_retained(const SegmentId& segment) const override { return markers_->is_segment_retained(segment); }
 
+    // Sets the members of `checkpoint` that the store does not know. Returns the applied pieces for its root.
+    AppliedPieceTable::Entries complete_checkpoint(Checkpoint& checkpoint, ShardDatasets& datasets,
+                                                   const Catalog& retained_catalog);
     // Between 0 and 1. The routers' schedulers apply it as a rate limit. At 1, nothing is admitted.
     double get_backpressure() const;
     // Returns false, and leaves `piece` unchanged, if it has to wait.

@@ -4,7 +4,6 @@ Trigger: one PUT hangs on each of 3 drives of a drive group. The controller bypa
 the next segment itself. The bucket stops answering at the first refill request, so the drives have 4 of its 7 strips.
 Expected (docs/outages.md): every block is readable, as no drive has failed. --control delays only 2 drives per group.
 """
-# expected-failure: non-strict
 import os
 import re
 import sys

@@ -5,7 +5,6 @@ strips. The bucket fails before the drive has refilled them. Two other drives of
 Expected (docs/outages.md): every block is readable, as only 2 drives have failed. --control omits the pause.
 --disconnected starts the writes only after the controllers have reported the paused drive as down.
 """
-# expected-failure: non-strict
 # variants: --disconnected
 import os
 import sys

@@ -57,6 +57,7 @@ TEST_F(ManifestTest, ReadThatOutlastsAMergeDoesNotFreeTheRun) {
     MergeOutput output;
     output.merged_run = std::make_shared<vdarray::Run>(*read_runs->front());
     ASSERT_EQ(manifest->replace_runs(*read_runs, output), Status());
+    manifest->start_commits();
     simulation.run_task(manifest->commit_changes());
     manifest->dispose_retired_runs();
     simulation.run_for(1s);

@@ -1,16 +1,15 @@
-"""After a takeover on full logs, reads that wait for the flush stall the reads of the shard's other volumes.
+"""After a takeover on full logs, reads of the blocks that were being written wait for the bucket.
 
 Trigger, with at most two drives out at any time:
-1. During an object store outage, pauses of drives fill three logs of drive group 1, including their reserve.
-2. One drive and one controller are lost with writes in flight, so the takeover cannot repair the last records.
-3. A client reads the range of those writes, times out, and retries on a new connection.
+1. During an object store outage, pauses of drives fill three logs of drive group 1.
+2. Further pauses use up the part of their reserve that owners may use.
+3. One drive and one controller are lost with writes in flight, which the takeover must repair.
 
-Expected: a 1 MiB read of another volume of that shard, which has never been written, is answered.
---control leaves out step 3.
+Expected: every volume of that drive group answers a read of the range of those writes.
+--control leaves out step 2.
 """
 import contextlib
 import os
-import re
 import time
 
 from takeover_support import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, NbdClient, run_main
@@ -59,7 +58,7 @@ def detect_bug(array, is_control):
             time.sleep(0.03)
         array.resume_nodes(*paused_drives)
         time.sleep(1)
-    for _ in range(PAUSE_COUNT):
+    for _ in range(0 if is_control else PAUSE_COUNT):
         send_writes_during_pause()
         array.resume_nodes(FAILING_DRIVE)
         for client in clients:
@@ -68,15 +67,8 @@ def detect_bug(array, is_control):
     send_writes_during_pause()
     array.kill_nodes(FAILING_DRIVE, CONTROLLERS[1])
     time.sleep(4)
-    match = re.search(r"shards (\d+)[^:]* accept no writes: the logs are full", array.describe_status(CONTROLLERS[0]))
-    assert match, "no shard has unrepaired records"
-    written_name, other_name = names_by_shard[int(match.group(1))]
-    assert is_read_answered(other_name, 0, 5), f"{other_name} is unreadable before step 3"
-    for _ in range(0 if is_control else 4):
-        is_read_answered(written_name, IN_FLIGHT_OFFSET, 0.5)
-    is_answered = is_read_answered(other_name, 0, 11)
-    print(f"read of {other_name} within 11 s: {is_answered=}")
-    return not is_answered
+    print(array.describe_status(CONTROLLERS[0]))
+    return not all(is_read_answered(name, IN_FLIGHT_OFFSET, 5) for names in names_by_shard.values() for name in names)
 
 
 run_main(detect_bug)

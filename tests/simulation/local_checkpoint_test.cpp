@@ -1,0 +1,152 @@
+#include <gtest/gtest.h>
+
+#include "simulation/local_checkpoint_schedules.h"
+#include "simulation/restore_checks.h"
+
+namespace vdarray {
+namespace {
+
+// The parameter is the segment width.
+class LocalCheckpointTest : public testing::TestWithParam<size_t> {
+protected:
+    static RunOptions apply_width(RunOptions options) {
+        return GetParam() == kWideSegmentWidth ? add_wide_segments(std::move(options)) : options;
+    }
+
+    static void run_steps(std::function<void(Script&)> steps, Duration flush_age = 100ms) {
+        const RunOptions options = make_run_options(
+            {.steps = std::move(steps), .drive_group_count = GetParam() / kDriveGroupSize, .flush_age = flush_age});
+        for (uint64_t seed = 1; seed <= 3; ++seed)
+            EXPECT_EQ(run_seed(seed, apply_width(options)).violation, std::nullopt) << "seed " << seed;
+    }
+
+    static double count_returns(Script& script) {
+        return sum_controller_counters(script.scenario, "checkpoint_returns_total");
+    }
+
+    static void expect_upload(Script& script) {
+        script.set_bucket_reachable(true);
+        script.injector.heal_all();
+        script.scenario.expect_recovery();
+        script.scenario.expect_within("restore point", 10s, [&] {
+            const ShardStatus shard = script.scenario.get_status(0).value().shards.at(0);
+            return shard.unuploaded_bytes == 0 && shard.restore_point_age == 0s ? "" : "it is not current";
+        });
+    }
+};
+
+TEST_P(LocalCheckpointTest, OnlyTheUploadTrimsTheLogAndAdvancesTheRestorePoint) {
+    run_steps([](Script& script) {
+        build_local_checkpoint(script);
+        script.wait_for(10s);
+        const ArrayStatus status = script.scenario.get_status(0).value();
+        EXPECT_GE(status.shards.at(0).unuploaded_bytes, 4 * kMaxRecordPayload);
+        EXPECT_GT(status.shards.at(0).restore_point_age, 10s);
+        uint64_t log_used_bytes = 0;
+        for (const DriveStatus& drive : status.drives) log_used_bytes += drive.report.log_used_bytes;
+        EXPECT_GE(log_used_bytes, 4 * 2 * kMaxRecordPayload);
+        expect_upload(script);
+        EXPECT_EQ(count_returns(script), 0);
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    });
+}
+
+TEST_P(LocalCheckpointTest, TakeoverReplaysNothingAndUploadsTheSegments) {
+    run_steps([](Script& script) {
+        take_over_a_local_checkpoint(script);
+        expect_upload(script);
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    });
+}
+
+TEST_P(LocalCheckpointTest, ReplayEndsWithoutTheBucket) {
+    run_steps(
+        [](Script& script) {
+            script.set_bucket_reachable(false);
+            RecordedConnection* connection = script.connect(0);
+            for (size_t count = 0; count < 20; ++count) script.write(connection, count % 2);
+            script.crash_controller(0);
+            script.wait_for(8s);
+            const ShardStatus shard = script.scenario.get_status(1).value().shards.at(0);
+            EXPECT_EQ(shard.usage.unflushed_bytes, 0);
+            EXPECT_GT(shard.unuploaded_bytes, 0);
+            expect_reads_without_bucket(script, 1);
+        },
+        /*flush_age=*/2s);
+}
+
+TEST_P(LocalCheckpointTest, ControllerUploadsTheStripsOfTwoFailedDrives) {
+    run_steps([](Script& script) {
+        build_local_checkpoint(script);
+        for (const size_t drive : {0, 1}) script.injector.crash_drive(drive, CrashMode::kKill);
+        script.write(script.connect(0));
+        script.crash_controller(0);
+        script.wait_for(5s);
+        expect_reads_without_bucket(script, 1);
+        script.set_bucket_reachable(true);
+        script.scenario.expect_within("upload", 10s, [&] {
+            const ShardStatus shard = script.scenario.get_status(1).value().shards.at(0);
+            return shard.unuploaded_bytes + shard.usage.unflushed_bytes == 0 ? "" : "it has not finished";
+        });
+        EXPECT_EQ(count_returns(script), 0);
+    });
+}
+
+TEST_P(LocalCheckpointTest, WipedDisksAreRepairedWithoutTheBucket) {
+    run_steps([](Script& script) {
+        build_local_checkpoint(script);
+        for (size_t drive = 0; drive < 6; drive += 2) {
+            for (const size_t index : {drive, drive + 1}) script.scenario.array.drives[index].directory.files.clear();
+            script.wait_for(15s);
+        }
+        expect_reads_without_bucket(script, 0);
+        EXPECT_EQ(count_returns(script), 0);
+    });
+}
+
+TEST_P(LocalCheckpointTest, LossOfThreeDisksReplaysTheLogWithoutTheBucket) {
+    run_steps([](Script& script) {
+        build_local_checkpoint(script);
+        for (SimulatedDrive& drive : script.scenario.array.drives | std::views::take(3)) {
+            // The map of the durable checkpoint stays readable.
+            std::erase_if(drive.directory.files, [&](const auto& file) {
+                return !script.context.simulation.get_bucket().objects.contains(
+                    format_object_key(parse_file_name(file.first).value()));
+            });
+        }
+        script.wait_for(15s);
+        EXPECT_EQ(count_returns(script), 1);
+        expect_reads_without_bucket(script, 0);
+        expect_upload(script);
+    });
+}
+
+TEST_P(LocalCheckpointTest, SilentDamageBeyondParityReplaysTheLog) {
+    run_steps([](Script& script) {
+        build_local_checkpoint(script);
+        for (SimulatedDrive& drive : script.scenario.array.drives) {
+            for (auto& [name, data] : drive.directory.files) data = Buffer::copy_from(Bytes(data.size(), 0x55));
+        }
+        script.set_bucket_reachable(true);
+        script.read(script.connect(0));
+        expect_upload(script);
+        EXPECT_GE(count_returns(script), 1);
+    });
+}
+
+TEST_P(LocalCheckpointTest, PowerCutThatWipesEveryLocalDiskLosesNothing) {
+    run_steps(wipe_every_local_disk_in_a_power_cut);
+}
+
+TEST_P(LocalCheckpointTest, RandomFaultsDuringOutagesLoseNothing) {
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+        EXPECT_EQ(run_seed(seed, apply_width(make_random_local_checkpoint_options())).violation, std::nullopt)
+            << "seed " << seed;
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Widths, LocalCheckpointTest, testing::Values(kNarrowSegmentWidth, kWideSegmentWidth),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace vdarray
