@@ -37,6 +37,9 @@ Result<bool> check_referenced_files(const Config& config, const std::filesystem:
                                                        {config.object_store.web_identity_token_file, check_text},
                                                        {config.object_store.ca_file, check_text},
                                                        {source.ca_file, check_text},
+                                                       {config.replica.credentials_file, check_credentials},
+                                                       {config.replica.web_identity_token_file, check_text},
+                                                       {config.replica.ca_file, check_text},
                                                        {config.admin.tls_certificate_file, check_text},
                                                        {config.admin.tls_key_file, check_text}};
     Status status;

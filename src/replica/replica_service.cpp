@@ -12,6 +12,9 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+// The polls alone explain this much. A higher lag is reported as it is, because the other controller can collect the
+// ages of its shards after the next restore point has reset them.
+constexpr Duration kMaxIdleLag = 4 * kPollInterval;
 constexpr Duration kCheckInterval = 5s;  // Also the longest delay after a failure.
 constexpr Duration kPinCheckInterval = 5s;
 constexpr Duration kMaxBaseSweepInterval = 30s;
@@ -37,9 +40,11 @@ ReplicaService::ReplicaService(Options options)
 }
 
 ReplicaStatus ReplicaService::get_status() const {
+    const Duration lag =
+        options_.progress.get_lag(replica_.executor.get_unix_time_ms(), options_.catalog->creation_time_ms);
     return {.point_time_ms = options_.progress.point_time_ms,
-            .lag = options_.progress.get_lag(replica_.executor.get_unix_time_ms(), options_.catalog->creation_time_ms),
-            .is_current = point_ && point_ == options_.get_newest_point(),
+            .lag = lag,
+            .is_current = point_ && point_ == options_.get_newest_point() && lag <= kMaxIdleLag,
             .oldest_point_time_ms = point_ ? oldest_point_time_ms_ : 0,
             .remaining_bytes = copier_.get_remaining_bytes(),
             .pinned_bytes = pinned_bytes_,

@@ -226,6 +226,12 @@ def test_retention_keeps_a_purged_volume_and_then_frees_it(make_cluster):
     assert verify_bucket(cluster, "--bucket", "replica")["volumes"] == []
     assert verify_bucket(cluster, "--bucket", "replica", "--before", instant)["instant"] == instant
 
+    image_path = cluster.scratch_directory / "volume.raw"
+    run_vdarray("volume", "export", VOLUMES[0], image_path, "--config", cluster.config_path, "--bucket", "replica",
+                "--before", instant)
+    with image_path.open("rb") as image:
+        assert image.read(len(contents[VOLUMES[0]])) == contents[VOLUMES[0]]
+
     drill = start_blank_cluster(make_cluster, cluster, {"replica": cluster.get_bucket_settings("replica")})
     assert "oldest restore point" in get_restore_error(drill, "--drill", "--before", "2001-01-01T00:00:00Z")
     assert run_restore(drill, "--drill", "--before", instant)["instant"] == instant

@@ -19,7 +19,7 @@ constexpr size_t kMaxReportedSegmentCount = 4;       // A drive that finds an ob
 constexpr size_t kMaxConcurrentRepairCount = 4;
 constexpr int kAuditsPerIntervalAfterFailure = 10;
 // A small shard is listed again before the hold becomes active. That would take one of 5 TB several seconds more.
-constexpr Duration kListingLifetimePerSegment = 200us;
+constexpr Duration kListingLifetimePerSegment = 1ms;
 // The drives repair only live strips, so a hold needs a later root after this many checks have found damage.
 constexpr int kMaxDamagedCheckCount = 6;
 
