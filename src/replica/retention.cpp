@@ -1,5 +1,7 @@
 #include "replica/retention.h"
 
+#include <numeric>
+
 #include "io/object_listing.h"
 #include "log/restore_point_manifests.h"
 #include "rpc/node_directory.h"

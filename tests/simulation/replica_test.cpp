@@ -77,7 +77,11 @@ TEST(ReplicaTest, ReportedRestorePointSurvivesRandomFaultsAndTheLossOfTheRegion)
         writes.cancel_all();
         expect_restore_from_replica(scenario, reported_time);
     };
-    expect_no_violation({.schedule = run_schedule, .edit_tunables = enable_replica}, /*seed_count=*/20);
+    const RunOptions options{.schedule = run_schedule, .edit_tunables = enable_replica};
+    expect_no_violation(options, /*seed_count=*/20);
+    // The ages that the shards report understated the lag in these.
+    for (const uint64_t seed : {113, 126, 260, 378})
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed=" << seed;
 }
 
 // Collection replaces the segments of each restore point long before they are copied.

@@ -16,8 +16,8 @@ void check_replica(HealthAssessment& assessment) {
     if (!replica) return;
     const Config& config = assessment.config;
     HealthReport& report = assessment.report;
-    report.replica_lag =
-        replica->is_current ? report.restore_point_age : std::max(replica->lag, report.restore_point_age);
+    const bool is_idle = replica->is_current && report.is_restore_point_known && report.restore_point_age == 0s;
+    report.replica_lag = is_idle ? 0s : std::max(replica->lag, report.restore_point_age);
     report.is_replica_stale = report.replica_lag > config.store.flush_age + config.replica.interval + kCopyMargin;
     const auto add_warning = std::bind_front(&HealthAssessment::add_problem, &assessment, Health::kHealthy);
     if (!replica->copy_error.empty()) {

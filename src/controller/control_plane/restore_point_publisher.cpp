@@ -70,25 +70,24 @@ Task<> RestorePointPublisher::run_publications() {
     }
 }
 
+// The ages in `reports` would not do: an owner that fails just after a first write has not stored its time.
 void RestorePointPublisher::advance_complete_time(std::span<const MarkerReport> reports, uint64_t query_time_ms) {
-    if (!published_point_ ||
-        std::ranges::count(reports, MarkerOutcome::kDone, &MarkerReport::outcome) < std::ssize(reports))
-        return;
-    const uint64_t age_ms = std::chrono::ceil<std::chrono::milliseconds>(get_restore_point_age(reports)).count();
-    uint64_t& complete_time_ms = published_point_->complete_time_ms;
-    complete_time_ms = std::max(complete_time_ms, query_time_ms - std::min(age_ms, query_time_ms));
-}
-
-Duration RestorePointPublisher::get_restore_point_age(std::span<const MarkerReport> reports) const {
-    return std::max(get_catalog_log().get_restore_point_age(),
-                    std::ranges::max(reports, {}, &MarkerReport::restore_point_age).restore_point_age);
+    const auto has_no_later_record = [](const MarkerReport& report, const Root& root) {
+        return report.outcome == MarkerOutcome::kDone &&
+               report.position.appended_sequence == root.checkpoint.flushed_sequence;
+    };
+    if (published_point_ && std::ranges::equal(reports, published_point_->manifest.shard_roots, has_no_later_record) &&
+        get_catalog_log().get_restore_point_age() == 0s)
+        published_point_->complete_time_ms = query_time_ms;
 }
 
 bool RestorePointPublisher::is_restore_point_due(std::span<const MarkerReport> reports) {
     const bool is_catalog_changed = has_catalog_changed();
     if (manifest_state_ == ManifestState::kAbsent || manifest_state_ == ManifestState::kLost) return true;
     if (completed_request_number_ < request_number_) return true;
-    if (get_restore_point_age(reports) >= kMarkerAgeFraction * options_.config.store.flush_age) return true;
+    const Duration age = std::max(get_catalog_log().get_restore_point_age(),
+                                  std::ranges::max(reports, {}, &MarkerReport::restore_point_age).restore_point_age);
+    if (age >= kMarkerAgeFraction * options_.config.store.flush_age) return true;
     const bool have_shards_changed = !std::ranges::equal(reports, published_positions_, {}, &MarkerReport::position);
     // The drives repair only live objects, and the last restore point can also have lost others.
     if (detect_object_repair() && have_shards_changed) return true;
