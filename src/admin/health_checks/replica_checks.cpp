@@ -7,6 +7,7 @@
 namespace vdarray {
 namespace {
 
+constexpr Duration kClockResolution = 1ms;
 constexpr Duration kCopyMargin = 45s;  // With the default settings, the replica is stale after 60 s.
 
 }  // namespace
@@ -17,7 +18,7 @@ void check_replica(HealthAssessment& assessment) {
     const Config& config = assessment.config;
     HealthReport& report = assessment.report;
     const bool is_idle = replica->is_current && report.is_restore_point_known && report.restore_point_age == 0s;
-    report.replica_lag = is_idle ? 0s : std::max(replica->lag, report.restore_point_age);
+    report.replica_lag = is_idle ? 0s : std::max<Duration>(replica->lag + kClockResolution, report.restore_point_age);
     report.is_replica_stale = report.replica_lag > config.store.flush_age + config.replica.interval + kCopyMargin;
     const auto add_warning = std::bind_front(&HealthAssessment::add_problem, &assessment, Health::kHealthy);
     if (!replica->copy_error.empty()) {
