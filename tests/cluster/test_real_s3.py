@@ -150,9 +150,11 @@ def test_refill_follows_a_listing_of_several_pages(minio, make_cluster, environm
     strip_key = minio.list_strip_keys("refill")[0]
     assert minio.s3.head_object(Bucket="refill", Key=strip_key)["ServerSideEncryption"] == "AES256"
 
-    # These keys sort before the strips of the drive, which therefore start on the third page.
+    # An audit lists the keys after that of segment 0 in shard 0. These sort between it and the strips of the drive,
+    # which therefore start on the third page.
     array_id, _, drive_index = strip_key.split("/")[:3]
-    filler_keys = [f"{array_id}/strips/{drive_index}/-{index:04}" for index in range(2 * PAGE_SIZE)]
+    start_key = f"{array_id}/strips/{drive_index}/0000/{0:016x}-{0:016x}"
+    filler_keys = [f"{start_key}-{index:04}" for index in range(2 * PAGE_SIZE)]
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(lambda key: minio.s3.put_object(Bucket="refill", Key=key), filler_keys))
 
