@@ -42,6 +42,7 @@ bench: build
 package: build
 	@$(INSTALL_PACKAGES) package
 	cpack --config build/release/CPackConfig.cmake -B build/package
+	csi/build_package.sh build/package
 
 # Each stage uses all CPUs. They run in series, because compilers would disturb the timing of the arrays.
 test: test-release test-arrays test-sanitizers test-fuzz
@@ -110,10 +111,12 @@ fuzz: test-fuzz
 	printf '%s\n' build/fuzz/*_fuzzer | xargs -P $(JOBS) -I PROGRAM tests/fuzz/run_fuzzer.sh PROGRAM $(FUZZ_SECONDS)
 
 lint:
-	@$(INSTALL_PACKAGES) build test lint
+	@$(INSTALL_PACKAGES) build package test lint
 	@clang-format-19 --dry-run --Werror $(CXX_SOURCES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(wildcard scripts/*.py benchmarks/*.py model/*.py)
+	protoc --proto_path=csi --mypy_out=quiet:csi csi/vdarray_csi/messages.proto
+	$(PYTHON) -m mypy csi/vdarray_csi
 	$(PYTHON) scripts/check_include_order.py
 	$(PYTHON) scripts/check_unique_types.py
 	cmake --preset lint >/dev/null

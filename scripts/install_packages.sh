@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: install_packages.sh LIST...
-# Installs the missing Debian packages of scripts/packages/LIST.txt and, for the list `test`, MinIO.
+# Installs the missing Debian packages of scripts/packages/LIST.txt and, for the list `test`, MinIO and Nomad.
 set -eu
 
 missing_packages=""
@@ -10,7 +10,10 @@ for list in "$@"; do
             missing_packages="$missing_packages $package"
         fi
     done <"$(dirname "$0")/packages/$list.txt"
-    if [ "$list" = test ]; then "$(dirname "$0")/install_minio.sh" >/dev/null; fi
+    if [ "$list" = test ]; then
+        "$(dirname "$0")/install_conda_program.sh" minio minio-server >/dev/null
+        "$(dirname "$0")/install_conda_program.sh" nomad nomad >/dev/null
+    fi
 done
 [ -n "$missing_packages" ] || exit 0
 

@@ -56,8 +56,8 @@ def find_kernel_package(metapackage):
     return re.search(r"Depends: (linux-image-\S+)", dependencies).group(1)
 
 
-def read_modules(kernel_directory):
-    """Returns the contents of MODULES and their dependencies by name, each after its dependencies."""
+def read_modules(kernel_directory, names):
+    """Returns the contents of these modules and their dependencies by name, each after its dependencies."""
     paths = {path.name.partition(".")[0].replace("-", "_"): path for path in kernel_directory.rglob("*.ko*")}
     modules = {}
 
@@ -71,19 +71,22 @@ def read_modules(kernel_directory):
             visit_module(dependency.replace("-", "_"))
         modules[name] = contents
 
-    for name in MODULES:
+    for name in names:
         visit_module(name)
     return modules
 
 
-def build_guest_image(output_directory, kernel=LINUX_6_1, extra_packages=()):
+def build_guest_image(output_directory, kernel=LINUX_6_1, extra_packages=(), extra_modules=(), extra_directory=None):
+    """The guest has a copy of extra_directory as /extra."""
     kernel_directory = unpack_packages([find_kernel_package(kernel), "busybox-static"])
     root = output_directory / "initramfs"
     (root / "modules").mkdir(parents=True)
-    for index, (name, contents) in enumerate(read_modules(kernel_directory).items()):
+    for index, (name, contents) in enumerate(read_modules(kernel_directory, [*MODULES, *extra_modules]).items()):
         (root / "modules" / f"{index:02}-{name}.ko").write_bytes(contents)
     shutil.copy(kernel_directory / "bin/busybox", root)
     shutil.copy(pathlib.Path(__file__).with_name("guest_init.sh"), root / "init")
+    if extra_directory:
+        shutil.copytree(extra_directory, root / "extra")
     (root / "init").chmod(0o755)
     root.chmod(0o755)
     initramfs_path = output_directory / "initramfs.cpio"

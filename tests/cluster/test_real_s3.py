@@ -27,7 +27,7 @@ PAGE_SIZE = 1000
 
 
 def find_or_install_minio():
-    result = run_command(REPOSITORY / "scripts/install_minio.sh", timeout=600)
+    result = run_command(REPOSITORY / "scripts/install_conda_program.sh", "minio", "minio-server", timeout=600)
     return result.stdout.strip() or pytest.skip(result.stderr)
 
 

@@ -1,0 +1,1 @@
+"""A Container Storage Interface plugin for vdarray. See docs/csi.md."""

@@ -1,0 +1,130 @@
+"""A client of the array's REST API, with failover between the controllers."""
+
+import dataclasses
+import random
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, TypedDict, TypeVar
+
+import requests
+from grpc import StatusCode
+
+from .errors import CsiError
+
+STATUS_TIMEOUT_SECONDS = 3
+REQUEST_TIMEOUT_SECONDS = 20
+RETRY_TIMEOUT_SECONDS = 25
+MAX_RETRY_INTERVAL_SECONDS = 1.0
+RETRYABLE_CODES = (StatusCode.ABORTED, StatusCode.UNAVAILABLE, StatusCode.DEADLINE_EXCEEDED)
+
+Result = TypeVar("Result")
+
+
+class Volume(TypedDict):
+    name: str
+    id: int
+    wwid: str
+    size_bytes: int
+    labels: dict[str, str]
+
+
+class Snapshot(TypedDict):
+    name: str  # VOLUME@SNAPSHOT
+    volume: str
+    snapshot: str
+    id: int
+    size_bytes: int
+    creation_time: str
+    labels: dict[str, str]
+
+
+class Host(TypedDict):
+    name: str
+    nqn: str
+    volumes: list[str]
+    labels: dict[str, str]
+    connect_commands: list[str]
+
+
+@dataclasses.dataclass
+class ArraySession:
+    """Requests to one controller. The array refuses a change if its names have changed since `fetch_base_version`."""
+
+    endpoint: str
+    http_session: requests.Session
+
+    def send_request(self, method: str, path: str, body: object = None,
+                     timeout: float = REQUEST_TIMEOUT_SECONDS) -> Any:
+        """Returns the JSON reply. A change that had already been applied raises ABORTED, so that it is read again."""
+        try:
+            response = self.http_session.request(method, f"{self.endpoint}/v1/{path}", json=body, timeout=timeout)
+            reply = response.json()
+        except requests.RequestException as error:
+            raise CsiError(StatusCode.UNAVAILABLE, f"{method} {self.endpoint}/v1/{path}: {error}") from error
+        if response.ok:
+            return reply
+        code = StatusCode.ABORTED if reply["code"] == "already_applied" else StatusCode[reply["code"].upper()]
+        raise CsiError(code, reply["error"])
+
+    def fetch_base_version(self) -> None:
+        status = self.send_request("GET", "status", timeout=STATUS_TIMEOUT_SECONDS)
+        if not status["has_catalog"]:
+            raise CsiError(StatusCode.UNAVAILABLE, f"the catalog is unavailable on {self.endpoint}")
+        self.http_session.headers["Base-Catalog-Version"] = str(status["catalog_version"])
+
+    def list_volumes(self) -> list[Volume]:
+        return list(self.send_request("GET", "volumes"))
+
+    def find_volume(self, wwid: str) -> Volume | None:
+        return next((volume for volume in self.list_volumes() if volume["wwid"] == wwid), None)
+
+    def get_volume(self, wwid: str) -> Volume:
+        if volume := self.find_volume(wwid):
+            return volume
+        raise CsiError(StatusCode.NOT_FOUND, f"no volume has the WWID {wwid!r}")
+
+    def list_snapshots(self, volume: Volume | None = None) -> list[Snapshot]:
+        return list(self.send_request("GET", f"snapshots?volume={volume['name']}" if volume else "snapshots"))
+
+    def find_snapshot(self, volume: Volume, name: str) -> Snapshot | None:
+        return next((snapshot for snapshot in self.list_snapshots(volume) if snapshot["snapshot"] == name), None)
+
+    def list_hosts(self) -> list[Host]:
+        return list(self.send_request("GET", "hosts"))
+
+
+class ArrayClient:
+    def __init__(self, endpoints: Sequence[str], token_path: Path, ca_path: Path | None) -> None:
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._token_path = token_path
+        self._ca_path = ca_path
+        self._preferred_index = 0
+
+    def run_operation(self, operation: Callable[[ArraySession], Result]) -> Result:
+        """Runs the idempotent `operation`, and restarts it after a concurrent change or a controller failure."""
+        deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+        retry_interval = 0.01
+        while True:
+            index = self._preferred_index
+            try:
+                return self._run_attempt(self._endpoints[index], operation)
+            except CsiError as error:
+                if error.code not in RETRYABLE_CODES or time.monotonic() > deadline:
+                    raise
+                if error.code != StatusCode.ABORTED:
+                    self._preferred_index = (index + 1) % len(self._endpoints)
+            time.sleep(random.uniform(0, retry_interval))
+            retry_interval = min(2 * retry_interval, MAX_RETRY_INTERVAL_SECONDS)
+
+    def _run_attempt(self, endpoint: str, operation: Callable[[ArraySession], Result]) -> Result:
+        with requests.Session() as http_session:
+            http_session.trust_env = False  # A proxy must not receive the token.
+            http_session.verify = str(self._ca_path) if self._ca_path else True
+            # Read for each attempt, so that a new token needs no restart.
+            http_session.headers["Authorization"] = f"Bearer {self._token_path.read_text('utf-8-sig').strip()}"
+            # An idle connection would occupy one of the admin port's 8 threads.
+            http_session.headers["Connection"] = "close"
+            session = ArraySession(endpoint, http_session)
+            session.fetch_base_version()
+            return operation(session)

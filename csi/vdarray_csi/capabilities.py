@@ -1,0 +1,28 @@
+"""The access types and access modes that the plugin supports."""
+
+from collections.abc import Iterable
+
+from grpc import StatusCode
+
+from .errors import CsiError
+from .messages_pb2 import VolumeCapability
+
+FILE_SYSTEM_TYPES = ("ext4", "xfs")
+ACCESS_MODES = {
+    "mount": (VolumeCapability.SINGLE_NODE_WRITER, VolumeCapability.SINGLE_NODE_READER_ONLY),
+    "block": (VolumeCapability.SINGLE_NODE_WRITER, VolumeCapability.MULTI_NODE_MULTI_WRITER),
+}
+
+
+def check_capabilities(capabilities: Iterable[VolumeCapability]) -> None:
+    """Raises INVALID_ARGUMENT unless all are supported."""
+    for capability in capabilities:
+        access_type = capability.WhichOneof("access_type")
+        if access_type is None:
+            raise CsiError(StatusCode.INVALID_ARGUMENT, "volume_capability needs the access type block or mount")
+        if capability.access_mode.mode not in ACCESS_MODES[access_type]:
+            names = " or ".join(VolumeCapability.Mode.Name(mode) for mode in ACCESS_MODES[access_type])
+            raise CsiError(StatusCode.INVALID_ARGUMENT, f"access type {access_type} needs access_mode {names}")
+        if capability.mount.fs_type not in ("", *FILE_SYSTEM_TYPES):
+            raise CsiError(StatusCode.INVALID_ARGUMENT,
+                           f"fs_type {capability.mount.fs_type!r} is not one of {', '.join(FILE_SYSTEM_TYPES)}")

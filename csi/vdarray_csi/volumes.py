@@ -1,0 +1,138 @@
+"""Creation, expansion and deletion of volumes. A volume's CSI id is its WWID."""
+
+import json
+from collections.abc import Mapping
+
+from grpc import StatusCode
+
+from . import messages_pb2 as messages
+from .array_client import ArraySession, Snapshot, Volume
+from .errors import CsiError
+from .naming import OWNER_LABELS, compute_digest, is_managed, make_array_name
+from .snapshots import CLONE_LABEL, add_snapshot, find_snapshot_by_id, is_csi_snapshot
+
+BLOCK_SIZE = 4096
+DEFAULT_SIZE_BYTES = 2**30
+LIMIT_PARAMETERS = ("iops_limit", "bandwidth_limit")
+KUBERNETES_PREFIX = "csi.storage.k8s.io/"
+# A creation takes several requests. These labels let a repetition recognize it and complete it.
+REQUEST_LABEL = "csi/request"
+SIZE_LABEL = "csi/initial-size"
+
+
+def check_parameters(parameters: Mapping[str, str]) -> None:
+    for key, value in parameters.items():
+        if key in LIMIT_PARAMETERS:
+            if not (value.isascii() and value.isdigit()):
+                raise CsiError(StatusCode.INVALID_ARGUMENT, f"parameter {key} is {value!r}, not an unsigned integer")
+        elif key != "group" and not key.startswith(KUBERNETES_PREFIX):
+            raise CsiError(StatusCode.INVALID_ARGUMENT,
+                           f"parameter {key!r} is not one of group, {', '.join(LIMIT_PARAMETERS)}")
+
+
+def select_size(capacity_range: messages.CapacityRange, minimum_bytes: int = 0) -> int:
+    """Returns the smallest size in `capacity_range` that has whole blocks and at least `minimum_bytes`."""
+    required_bytes, limit_bytes = capacity_range.required_bytes, capacity_range.limit_bytes
+    if required_bytes < 0 or limit_bytes < 0:
+        raise CsiError(StatusCode.INVALID_ARGUMENT, "required_bytes and limit_bytes must not be negative")
+    size_bytes = max(-(-required_bytes // BLOCK_SIZE) * BLOCK_SIZE, minimum_bytes)
+    if size_bytes == 0:
+        size_bytes = max(min(DEFAULT_SIZE_BYTES, limit_bytes or DEFAULT_SIZE_BYTES) // BLOCK_SIZE, 1) * BLOCK_SIZE
+    if 0 < limit_bytes < size_bytes:
+        raise CsiError(StatusCode.OUT_OF_RANGE, f"the volume needs {size_bytes} bytes, over limit_bytes {limit_bytes}")
+    return size_bytes
+
+
+def compute_request_digest(request: messages.VolumeCreation) -> str:
+    source = request.volume_content_source
+    parameters = sorted(item for item in request.parameters.items() if not item[0].startswith(KUBERNETES_PREFIX))
+    return compute_digest(json.dumps([request.name, source.snapshot.snapshot_id, source.volume.volume_id, parameters]))
+
+
+def make_clone_snapshot_name(request: messages.VolumeCreation) -> str:
+    return f"csi-clone-{compute_digest(request.name)}"
+
+
+def prepare_source_snapshot(session: ArraySession, request: messages.VolumeCreation) -> Snapshot | None:
+    """Returns the snapshot to clone. For a source volume, it takes a temporary one."""
+    source = request.volume_content_source
+    if source.HasField("snapshot"):
+        if snapshot := find_snapshot_by_id(session, source.snapshot.snapshot_id):
+            return snapshot
+        raise CsiError(StatusCode.NOT_FOUND, f"no snapshot has the id {source.snapshot.snapshot_id!r}")
+    if not source.HasField("volume"):
+        return None
+    volume = session.get_volume(source.volume.volume_id)
+    select_size(request.capacity_range, volume["size_bytes"])
+    name = make_clone_snapshot_name(request)
+    # The snapshot of an abandoned attempt would lack the writes since then.
+    if outdated_snapshot := session.find_snapshot(volume, name):
+        session.send_request("DELETE", f"snapshots/{outdated_snapshot['name']}")
+        raise CsiError(StatusCode.ABORTED, f"deleted the outdated snapshot {outdated_snapshot['name']}")
+    labels = OWNER_LABELS | {CLONE_LABEL: make_array_name(request.name)}
+    snapshot = add_snapshot(session, volume, name, labels)
+    session.fetch_base_version()  # The clone request would conflict with this change.
+    return snapshot
+
+
+def add_volume(session: ArraySession, request: messages.VolumeCreation) -> Volume:
+    name = make_array_name(request.name)
+    snapshot = prepare_source_snapshot(session, request)
+    size_bytes = select_size(request.capacity_range, snapshot["size_bytes"] if snapshot else 0)
+    labels = OWNER_LABELS | {REQUEST_LABEL: compute_request_digest(request), SIZE_LABEL: str(size_bytes)}
+    labels |= {key: value for key, value in request.parameters.items() if key.startswith(KUBERNETES_PREFIX + "pvc/")}
+    volume: Volume
+    if snapshot:
+        volume = session.send_request("POST", "clones", {"snapshot": snapshot["name"], "name": name, "labels": labels})
+    else:
+        group = {"group": request.parameters["group"]} if "group" in request.parameters else {}
+        body = {"names": [name], "size_bytes": size_bytes, "labels": labels, **group}
+        volume = session.send_request("POST", "volumes", body)[0]
+    return volume
+
+
+def create_volume(session: ArraySession, request: messages.VolumeCreation) -> messages.Volume:
+    name = make_array_name(request.name)
+    volume = next((volume for volume in session.list_volumes() if volume["name"] == name), None)
+    volume = volume or add_volume(session, request)
+    if volume["labels"].get(REQUEST_LABEL) != compute_request_digest(request):
+        raise CsiError(StatusCode.ALREADY_EXISTS, f"volume {name} exists with another source, parameters or owner")
+    size_bytes = max(volume["size_bytes"], int(volume["labels"][SIZE_LABEL]))
+    if not request.capacity_range.required_bytes <= size_bytes <= (request.capacity_range.limit_bytes or size_bytes):
+        raise CsiError(StatusCode.ALREADY_EXISTS, f"volume {name} has {size_bytes} bytes, outside capacity_range")
+
+    source = request.volume_content_source
+    source_volume = session.find_volume(source.volume.volume_id) if source.HasField("volume") else None
+    if source_volume and (snapshot := session.find_snapshot(source_volume, make_clone_snapshot_name(request))):
+        session.send_request("DELETE", f"snapshots/{snapshot['name']}")
+    changes = {key: int(value) for key, value in request.parameters.items() if key in LIMIT_PARAMETERS}
+    changes["size_bytes"] = size_bytes
+    if changes := {key: value for key, value in changes.items() if volume.get(key) != value}:
+        session.send_request("PATCH", f"volumes/{name}", changes)
+    return messages.Volume(volume_id=volume["wwid"], capacity_bytes=size_bytes,
+                           content_source=source if source.WhichOneof("type") else None)
+
+
+def expand_volume(session: ArraySession, wwid: str, capacity_range: messages.CapacityRange) -> int:
+    """Returns the new size in bytes."""
+    volume = session.get_volume(wwid)
+    size_bytes = select_size(capacity_range, volume["size_bytes"])
+    if size_bytes > volume["size_bytes"]:
+        session.send_request("PATCH", f"volumes/{volume['name']}", {"size_bytes": size_bytes})
+    return size_bytes
+
+
+def delete_volume(session: ArraySession, wwid: str) -> None:
+    volume = session.find_volume(wwid)
+    if volume is None:
+        return
+    name = volume["name"]
+    if not is_managed(volume["labels"]):
+        raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {name} lacks the label managed-by=csi")
+    if hosts := [host["name"] for host in session.list_hosts() if name in host["volumes"]]:
+        raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {name} is granted to {', '.join(hosts)}")
+    # The array deletes a volume's snapshots with it, but CSI snapshots must outlive their source.
+    if snapshots := [snapshot["snapshot"] for snapshot in session.list_snapshots(volume) if is_csi_snapshot(snapshot)]:
+        raise CsiError(StatusCode.FAILED_PRECONDITION,
+                       f"volume {name} has {len(snapshots)} CSI snapshots, such as {snapshots[0]}; delete them first")
+    session.send_request("DELETE", f"volumes/{name}?id={volume['id']}")

@@ -1,0 +1,212 @@
+"""The identity and controller services of vdarray-csi, through gRPC."""
+
+import json
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+import yaml
+
+from csi_plugin import BLOCK, FILE_SYSTEM, SHARED_BLOCK, run_controller_plugin, unpack_plugin
+from harness import CONTROLLERS, GIB, MIB, run_command
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory):
+    return unpack_plugin(tmp_path_factory.mktemp("csi"))
+
+
+@pytest.fixture(scope="module")
+def plugin(program, shared_cluster):
+    with run_controller_plugin(program, shared_cluster) as client:
+        yield client
+
+
+def make_node_id(name):
+    return f"{name}/nqn.2027-01.test:{name}"
+
+
+def list_granted_hosts(cluster, volume_name):
+    return [host["name"] for host in cluster.run_json("host", "list") if volume_name in host["volumes"]]
+
+
+def test_the_manifests_match_the_plugin(plugin, program):
+    info = plugin.call_method("GetPluginInfo")
+    paths = (program.parents[1] / "share/vdarray-csi/kubernetes").glob("*.yaml")
+    objects = {item["kind"]: item for path in paths for item in yaml.safe_load_all(path.read_text())}
+    assert info.name == objects["CSIDriver"]["metadata"]["name"] == objects["StorageClass"]["provisioner"]
+    assert info.name == objects["VolumeSnapshotClass"]["driver"]
+    usage = run_command(program, "--help").stdout
+    for kind in ("Deployment", "DaemonSet"):
+        container = objects[kind]["spec"]["template"]["spec"]["containers"][0]
+        assert container["image"] == f"vdarray-csi:{info.vendor_version}"
+        assert all(argument.partition("=")[0] in usage for argument in container["args"])
+
+
+def test_a_volume_is_created_expanded_and_deleted(plugin, shared_cluster):
+    parameters = {"group": "ledger", "iops_limit": "5000", "csi.storage.k8s.io/pvc/name": "claim"}
+    volume_id = plugin.create_volume("pvc-1", parameters=parameters)
+    volume = shared_cluster.list_volumes()["pvc-1"]
+    assert (volume["wwid"], volume["group"], volume["iops_limit"]) == (volume_id, "ledger", 5000)
+    assert volume["labels"].items() >= {"managed-by": "csi", "csi.storage.k8s.io/pvc/name": "claim"}.items()
+    for conflict in [{"parameters": {}}, {"parameters": parameters, "capacity_range": {"required_bytes": GIB}}]:
+        plugin.expect_error("ALREADY_EXISTS", "CreateVolume", name="pvc-1", volume_capabilities=[BLOCK], **conflict)
+
+    for required_bytes in (GIB - 1, MIB):
+        reply = plugin.call_twice("ControllerExpandVolume", volume_id=volume_id,
+                                  capacity_range={"required_bytes": required_bytes})
+        assert reply.capacity_bytes == shared_cluster.list_volumes()["pvc-1"]["size_bytes"] == GIB
+    plugin.call_twice("DeleteVolume", volume_id=volume_id)
+    assert "pvc-1" not in shared_cluster.list_volumes()
+
+    assert plugin.create_volume("pvc-1") != volume_id
+    plugin.call_method("DeleteVolume", volume_id=volume_id)
+    assert "pvc-1" in shared_cluster.list_volumes()
+
+
+def test_names_that_the_array_refuses_stay_distinct(plugin):
+    names = ["data[0]", "data(0)", "x" * 127 + "a", "x" * 127 + "b", "données"]
+    assert len({plugin.create_volume(name) for name in names}) == len(names)
+
+
+@pytest.mark.parametrize("fields, expected_code, expected_text", [
+    ({"name": ""}, "INVALID_ARGUMENT", "name"),
+    ({"volume_capabilities": []}, "INVALID_ARGUMENT", "volume_capabilities"),
+    ({"volume_capabilities": [{"mount": {}, "access_mode": SHARED_BLOCK["access_mode"]}]}, "INVALID_ARGUMENT", "mode"),
+    ({"volume_capabilities": [FILE_SYSTEM | {"mount": {"fs_type": "vfat"}}]}, "INVALID_ARGUMENT", "vfat"),
+    ({"parameters": {"iops": "1"}}, "INVALID_ARGUMENT", "iops"),
+    ({"parameters": {"iops_limit": "many"}}, "INVALID_ARGUMENT", "many"),
+    ({"capacity_range": {"required_bytes": 2 * MIB, "limit_bytes": MIB}}, "OUT_OF_RANGE", "limit_bytes"),
+    ({"volume_content_source": {"volume": {"volume_id": "absent"}}}, "NOT_FOUND", "absent"),
+    ({"volume_content_source": {"snapshot": {"snapshot_id": "absent"}}}, "NOT_FOUND", "absent"),
+])
+def test_an_invalid_request_creates_nothing(plugin, shared_cluster, fields, expected_code, expected_text):
+    request = {"name": "invalid", "volume_capabilities": [FILE_SYSTEM]} | fields
+    assert expected_text in plugin.expect_error(expected_code, "CreateVolume", **request)
+    assert "invalid" not in shared_cluster.list_volumes()
+
+
+def test_unmanaged_objects_are_neither_adopted_nor_deleted(plugin, shared_cluster):
+    volume_id = shared_cluster.create_volumes("manual")[0]["wwid"]
+    shared_cluster.run_cli("snapshot", "create", "manual-snapshot", "manual")
+    snapshot_id = f"{volume_id}@manual-snapshot"
+    plugin.expect_error("ALREADY_EXISTS", "CreateVolume", name="manual", volume_capabilities=[BLOCK])
+    plugin.expect_error("ALREADY_EXISTS", "CreateSnapshot", name="manual-snapshot", source_volume_id=volume_id)
+    plugin.expect_error("FAILED_PRECONDITION", "DeleteVolume", volume_id=volume_id)
+    plugin.expect_error("FAILED_PRECONDITION", "DeleteSnapshot", snapshot_id=snapshot_id)
+    assert plugin.call_method("ListSnapshots", snapshot_id=snapshot_id).entries[0].snapshot.ready_to_use
+    for capability, is_confirmed in [(BLOCK, True), ({"block": {}}, False)]:
+        reply = plugin.call_method("ValidateVolumeCapabilities", volume_id=volume_id, volume_capabilities=[capability])
+        assert reply.HasField("confirmed") == is_confirmed
+
+
+def test_a_single_node_volume_is_granted_to_one_node(plugin, shared_cluster):
+    volume_id = plugin.create_volume("exclusive")
+    first, second = ({"volume_id": volume_id, "node_id": make_node_id(name)} for name in ("node-1", "node-2"))
+    context = plugin.call_twice("ControllerPublishVolume", **first, volume_capability=BLOCK).publish_context
+    expected_ports = [shared_cluster.get_node(name)["nvme_port"] for name in CONTROLLERS]
+    assert [int(path["trsvcid"]) for path in json.loads(context["paths"])] == expected_ports
+    assert "node-1" in plugin.expect_error("FAILED_PRECONDITION", "ControllerPublishVolume", **second,
+                                           volume_capability=BLOCK)
+    plugin.expect_error("FAILED_PRECONDITION", "DeleteVolume", volume_id=volume_id)
+
+    duplicate = {"volume_id": volume_id, "node_id": "copy/nqn.2027-01.test:node-1"}
+    assert "same NQN" in plugin.expect_error("FAILED_PRECONDITION", "ControllerPublishVolume", **duplicate,
+                                             volume_capability=BLOCK)
+    plugin.call_method("ControllerUnpublishVolume", **duplicate)
+    assert list_granted_hosts(shared_cluster, "exclusive") == ["node-1"]
+
+    shared_cluster.run_cli("volume", "rename", "exclusive", "renamed")
+    plugin.call_twice("ControllerUnpublishVolume", **first)
+    plugin.call_method("ControllerPublishVolume", **second, volume_capability=SHARED_BLOCK)
+    assert list_granted_hosts(shared_cluster, "renamed") == ["node-2"]
+    plugin.call_method("ControllerPublishVolume", **first, volume_capability=SHARED_BLOCK)
+    assert list_granted_hosts(shared_cluster, "renamed") == ["node-1", "node-2"]
+    plugin.call_twice("ControllerUnpublishVolume", volume_id=volume_id)
+    assert list_granted_hosts(shared_cluster, "renamed") == []
+
+
+def test_two_plugins_never_both_attach_a_single_node_volume(plugin, program, shared_cluster):
+    def try_attachment(client, volume_id, node_name):
+        try:
+            return bool(client.call_method("ControllerPublishVolume", volume_id=volume_id, volume_capability=BLOCK,
+                                           node_id=make_node_id(node_name)))
+        except grpc.RpcError as error:
+            assert error.code() == grpc.StatusCode.FAILED_PRECONDITION
+            return False
+
+    with run_controller_plugin(program, shared_cluster) as other_plugin, ThreadPoolExecutor() as executor:
+        for index in range(10):
+            volume_ids = [plugin.create_volume(f"contended-{index}")] * 2
+            assert sum(executor.map(try_attachment, [plugin, other_plugin], volume_ids, ["left", "right"])) == 1
+            assert len(list_granted_hosts(shared_cluster, f"contended-{index}")) == 1
+
+
+def test_snapshots_and_clones_have_the_data_of_their_time(plugin, shared_cluster):
+    volume_id = plugin.create_volume("source")
+    old_data, new_data = os.urandom(MIB), os.urandom(MIB)
+    shared_cluster.write_volume("source", old_data)
+    snapshot_id = plugin.call_twice("CreateSnapshot", name="first", source_volume_id=volume_id).snapshot.snapshot_id
+    shared_cluster.write_volume("source", new_data)
+
+    from_snapshot = {"snapshot": {"snapshot_id": snapshot_id}}
+    restored_id = plugin.create_volume("restored", GIB, volume_content_source=from_snapshot)
+    plugin.create_volume("clone", volume_content_source={"volume": {"volume_id": volume_id}})
+    assert shared_cluster.list_volumes()["restored"]["size_bytes"] == GIB
+    assert [snapshot["snapshot"] for snapshot in shared_cluster.run_json("snapshot", "list", "source")] == ["first"]
+    plugin.expect_error("ALREADY_EXISTS", "CreateSnapshot", name="first", source_volume_id=restored_id)
+    plugin.expect_error("OUT_OF_RANGE", "CreateVolume", name="small", volume_capabilities=[BLOCK],
+                        capacity_range={"limit_bytes": MIB}, volume_content_source=from_snapshot)
+
+    assert "first" in plugin.expect_error("FAILED_PRECONDITION", "DeleteVolume", volume_id=volume_id)
+    plugin.call_twice("DeleteSnapshot", snapshot_id=snapshot_id)
+    shared_cluster.wait_for_status(lambda _: not shared_cluster.list_volumes()["source"]["is_attached"], "NBD closes")
+    plugin.call_twice("DeleteVolume", volume_id=volume_id)
+    assert plugin.create_volume("restored", GIB, volume_content_source=from_snapshot) == restored_id
+    assert shared_cluster.read_volume("restored", MIB) == old_data
+    assert shared_cluster.read_volume("clone", MIB) == new_data
+
+
+def test_an_interrupted_clone_is_completed(plugin, shared_cluster):
+    source = {"volume": {"volume_id": plugin.create_volume("template")}}
+    plugin.create_volume("partial", GIB, volume_content_source=source)
+    volume = shared_cluster.list_volumes()["partial"]
+    shared_cluster.run_cli("volume", "delete", "partial")
+    # The state after the clone request, before the expansion and the deletion of the temporary snapshot.
+    shared_cluster.run_cli("snapshot", "create", volume["origin"].partition("@")[2], "template")
+    labels = [f"--label={key}={value}" for key, value in volume["labels"].items()]
+    shared_cluster.run_cli("volume", "clone", volume["origin"], "partial", *labels)
+
+    plugin.create_volume("partial", GIB, volume_content_source=source)
+    assert shared_cluster.list_volumes()["partial"]["size_bytes"] == GIB
+    assert shared_cluster.run_json("snapshot", "list", "template") == []
+
+
+def test_a_deletion_between_pages_skips_no_entry(plugin):
+    volume_id = plugin.create_volume("paged")
+    snapshot_ids = [plugin.call_method("CreateSnapshot", name=f"page-{index}", source_volume_id=volume_id)
+                    .snapshot.snapshot_id for index in range(3)]
+    first_page = plugin.call_method("ListSnapshots", source_volume_id=volume_id, max_entries=2)
+    plugin.call_method("DeleteSnapshot", snapshot_id=snapshot_ids[0])
+    last_page = plugin.call_method("ListSnapshots", source_volume_id=volume_id, starting_token=first_page.next_token)
+    assert [entry.snapshot.snapshot_id for entry in [*first_page.entries, *last_page.entries]] == snapshot_ids
+    assert not last_page.next_token
+    assert volume_id in [entry.volume.volume_id for entry in plugin.call_method("ListVolumes").entries]
+    plugin.expect_error("ABORTED", "ListVolumes", starting_token="invalid")
+
+
+def test_concurrent_calls_succeed_across_a_controller_failure(program, cluster):
+    with run_controller_plugin(program, cluster) as plugin, ThreadPoolExecutor(8) as executor:
+        def provision_volume(index):
+            volume_id = plugin.create_volume(f"volume-{index}")
+            plugin.call_method("ControllerPublishVolume", volume_id=volume_id, node_id=make_node_id("node"),
+                               volume_capability=BLOCK)
+            return volume_id
+
+        futures = [executor.submit(provision_volume, index) for index in range(32)]
+        futures[0].result()
+        cluster.kill_nodes(CONTROLLERS[0])
+        volume_ids = {future.result() for future in futures}
+    assert volume_ids == {volume["wwid"] for volume in cluster.list_volumes().values()}
+    assert len(cluster.run_json("host", "list")[0]["volumes"]) == 32
