@@ -101,6 +101,26 @@ def test_nvme_refuses_and_audits_a_wrong_or_missing_secret(cluster, volume_id):
         assert association.read_data(volume_id, LBA_SIZE, 0) == bytes(LBA_SIZE)
 
 
+@pytest.mark.parametrize("controller", [0, 1])
+def test_an_unauthenticated_association_ends_unless_it_has_a_volume(cluster, volume_id, controller):
+    def check_is_closed(association):
+        with pytest.raises(ConnectionResetError):
+            receive_exactly(association.io_queue, 1)
+
+    with create_association(cluster, controller) as association:
+        secret = add_secret(cluster)
+        association.write_data(volume_id, DATA)
+        cluster.run_cli("host", "revoke", "db", "data")
+        check_is_closed(association)
+    cluster.run_cli("host", "remove-secret", "db", secret["id"], "--disable-authentication")
+    with create_association(cluster, controller) as association:
+        secret = add_secret(cluster)
+        with connect_nvme(cluster, secret, controller) as authenticated_association:
+            cluster.run_cli("host", "grant", "db", "data")
+            check_is_closed(association)
+            assert authenticated_association.read_data(volume_id, LBA_SIZE, 0) == DATA
+
+
 def test_nbd_needs_the_key_of_its_host(cluster, volume_id):
     earlier_handle = connect_host(cluster, "data")
     secret, other_secret = add_secret(cluster), add_secret(cluster, "other")

@@ -208,6 +208,7 @@ Task<> AdminQueue::execute_with_confirmed_catalog(CommandIndex index, uint64_t a
     if (!is_catalog_unavailable_) catalog = co_await await_with_timeout(wait_for_catalog(), kCatalogTimeout);
     if (association != key_.association) co_return discard_command(index);
     if (catalog && (*catalog)->version > catalog_->version) update_namespaces(*catalog);
+    if (!is_open()) co_return;
     if (!catalog && !std::exchange(is_catalog_unavailable_, true)) spawn(request_rescan_after_outage());
     if (catalog || can_use_cached_catalog(get_command(index))) {
         execute_page_command(index);
@@ -393,6 +394,7 @@ void AdminQueue::send_pending_notice() {
 void AdminQueue::on_topology_change() {
     const CatalogSnapshot& catalog = get_service().get_cached_catalog();
     if (catalog->version > catalog_->version) update_namespaces(catalog);
+    if (!is_open()) return;
     if (secret_id_ != 0 && is_secret_removed(resolve_access(), secret_id_))
         return close_with_reason("its secret was removed");
     update_ana_states();
@@ -408,6 +410,10 @@ void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
     const HostAccess previous_access = resolve_access();
     const CatalogSnapshot previous_catalog = std::exchange(catalog_, std::move(catalog));
     const HostAccess access = resolve_access();
+    // An association that predates the host's secret continues only so that I/O to its volumes is not interrupted.
+    if (secret_id_ == 0 && is_authentication_required(access) &&
+        (namespaces_.empty() || access.granted_volumes.empty()))
+        return close_with_reason("its host has a secret, and it has neither authenticated nor a volume");
     if (access.is_unrestricted != previous_access.is_unrestricted) {
         for (const auto& [id, volume] : previous_catalog->volumes) update_namespace(id, access);
         for (const auto& [id, snapshot] : previous_catalog->granted_snapshots) update_namespace(id, access);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "catalog/persistent_reservation_edits.h"
+#include "frontend/host_authentication.h"
 #include "frontend/nvme/admin_queue.h"
 #include "frontend/nvme/reservation_commands.h"
 
@@ -72,7 +73,8 @@ public:
           registrant_(make_registrant(host_.nqn, options.host_id)),
           key_(options.key),
           writer_{.host = hash_host_name(host_.nqn), .association = key_.association, .is_multipath = true},
-          catalog_(get_service().get_cached_catalog()) {}
+          catalog_(get_service().get_cached_catalog()),
+          is_authenticated_(options.settings.is_connect_completed) {}
 
 private:
     struct Arrival {
@@ -108,11 +110,16 @@ private:
 
     void on_start() override { complete_connect(CommandStatus::kSuccess, key_.controller_id); }
 
+    void on_authentication_end(const Result<HostSecretId>& outcome) override { is_authenticated_ |= outcome.ok(); }
+
     void on_topology_change() override { update_catalog(get_service().get_cached_catalog()); }
 
     void update_catalog(const CatalogSnapshot& catalog) {
         if (catalog->version <= catalog_->version) return;
         mark_revoked_commands(*catalog);
+        // The admin queue closes such an association, but its worker can receive the first grant after this one.
+        if (!is_authenticated_ && is_authentication_required(catalog->resolve_host_access(host_)))
+            is_access_denied_ |= catalog_->resolve_host_access(host_).granted_volumes.empty();
         visible_volumes_.clear();
         catalog_ = catalog;
     }
@@ -120,13 +127,14 @@ private:
     const Volume* find_visible_volume(VolumeId id) {
         if (const auto entry = visible_volumes_.find(id); entry != visible_volumes_.end()) return entry->second;
         const Volume* volume = catalog_->find_namespace(id);
-        if (volume == nullptr || !catalog_->is_volume_visible(*volume, host_)) return nullptr;
+        if (volume == nullptr || is_access_denied_ || !catalog_->is_volume_visible(*volume, host_)) return nullptr;
         return visible_volumes_[id] = volume;
     }
 
     void execute_command(CommandIndex index) override {
         const Command& command = get_command(index);
         if (is_authentication_command(command)) return execute_authentication_command(index, subsystem_, host_);
+        if (is_access_denied_) return complete_command(index, CommandStatus::kAuthenticationRequired);
         if (is_reservation_command(command)) return spawn(serve_reservation_command(index));
         const CommandStatus status = validate_command(command);
         const bool is_global_flush =
@@ -275,6 +283,8 @@ private:
     const AssociationKey key_;
     const WriterIdentity writer_;
     CatalogSnapshot catalog_;
+    bool is_authenticated_;  // Connect completes before this queue exists only if it asks for authentication.
+    bool is_access_denied_ = false;
     std::vector<Arrival> arrivals_;                                 // By CommandIndex.
     absl::flat_hash_map<VolumeId, const Volume*> visible_volumes_;  // Filled on demand from catalog_.
 };
