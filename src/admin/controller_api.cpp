@@ -53,7 +53,15 @@ public:
         return status;
     }
 
-    Result<Json> get_config(const ApiRequest& /*request*/) { return Json{{"toml", format_config(config_)}}; }
+    // A shell command can contain a token or a key.
+    Result<Json> get_config(const ApiRequest& /*request*/) {
+        Config config = config_;
+        for (std::string* command : {&config.encryption.key_command, &config.object_store.credential_process,
+                                     &config.replica.credential_process}) {
+            if (!command->empty()) *command = "(redacted)";
+        }
+        return Json{{"toml", format_config(config)}};
+    }
 
     Result<Json> list_hosts(const ApiRequest& request) {
         const Result<LabelChanges> selector = read_label_selector(request);

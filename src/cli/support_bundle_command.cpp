@@ -4,6 +4,7 @@
 #include <future>
 
 #include "cli/api_command.h"
+#include "common/config_file.h"
 #include "common/files.h"
 #include "local/cluster_file.h"
 #include "local/process.h"
@@ -69,11 +70,21 @@ BundleFiles collect_api_files(const AdminClient& client, const Result<Json>& sta
     return files;
 }
 
+// A shell command can contain a token or a key.
+Result<std::string> read_redacted_config(const fs::path& path) {
+    Result<Config> config = load_config_file(path);
+    RETURN_IF_ERROR(config.status());
+    for (std::string* command : {&config->encryption.key_command, &config->object_store.credential_process,
+                                 &config->replica.credential_process}) {
+        if (!command->empty()) *command = "(redacted)";
+    }
+    return format_config(*config);
+}
+
 BundleFiles collect_local_files(const fs::path& directory) {
     BundleFiles files;
-    for (const std::string_view name : {kClusterFileName, kClusterConfigName}) {
-        files.emplace(name, read_whole_file(directory / name));
-    }
+    files.emplace(kClusterFileName, read_whole_file(directory / kClusterFileName));
+    files.emplace(kClusterConfigName, read_redacted_config(directory / kClusterConfigName));
     for (const fs::path& path : fs::directory_iterator(directory / kClusterLogDirectoryName)) {
         files.emplace(path.filename(), read_whole_file(path));
     }

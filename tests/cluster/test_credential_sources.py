@@ -3,6 +3,7 @@
 import datetime
 import json
 import os
+import tarfile
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -141,6 +142,19 @@ def test_io_continues_while_the_credential_service_hangs(service, proxy, make_cl
     service.is_responding.set()
     cluster.wait_until_flushed()
     cluster.wait_until_healthy()
+
+
+def test_the_api_and_the_support_bundle_omit_the_commands(service, proxy, make_cluster, tmp_path):
+    key, token = os.urandom(32).hex(), os.urandom(16).hex()
+    settings = make_settings("process", service, proxy, tmp_path)
+    settings["object_store.credential_process"] += f" --oauth2-bearer {token}"
+    cluster = make_cluster().start(settings | {"encryption.key_file": "", "encryption.key_command": f"echo {key}"})
+    cluster.run_cli("support-bundle", "--output", tmp_path / "bundle.tar.gz")
+    with tarfile.open(tmp_path / "bundle.tar.gz") as bundle:
+        texts = {member.name: bundle.extractfile(member).read().decode() for member in bundle if member.isfile()}
+    assert [name for name, text in texts.items() if key in text or token in text] == []
+    for name in ["vdarray.toml", f"{CONTROLLERS[0]}.config.json"]:
+        assert texts[f"vdarray-support/{name}"].count("(redacted)") == 2
 
 
 def test_key_comes_from_a_command(make_cluster, tmp_path):
