@@ -190,6 +190,19 @@ Json describe_plan(const Plan& plan, bool is_dry_run) {
     return {{"dry_run", is_dry_run}, {"summary", summarize_plan(plan, is_dry_run)}, {"changes", std::move(changes)}};
 }
 
+// The reservations are checked as a sum, so `error` gets the location of the first changed entry that has one.
+Status locate_reservation_error(const Status& error, const Json& body, const Plan& plan) {
+    for (const PlannedChange& change : plan) {
+        const std::string field = std::string(change.kind) + 's';
+        for (size_t index = 0; body.contains(field) && index < body[field].size(); ++index) {
+            const Json& entry = body[field][index];
+            if (entry.at("name") == change.name && entry.contains("reserved_bytes") && entry["reserved_bytes"] != 0)
+                return add_error_location(error, fmt::format("/{}/{}/reserved_bytes", field, index));
+        }
+    }
+    return error;
+}
+
 Result<Json> apply_request(BlockingController& controller, const ApiRequest& request) {
     Result<DesiredState> state = read_desired_state(request.body);
     RETURN_IF_ERROR(state.status());
@@ -209,7 +222,9 @@ Result<Json> apply_request(BlockingController& controller, const ApiRequest& req
     Result<CatalogSnapshot> catalog = controller.read_catalog();
     RETURN_IF_ERROR(catalog.status());
     Catalog trial_catalog = **catalog;
-    RETURN_IF_ERROR(edit(trial_catalog));
+    // Only the check of the reservations can fail once the plan is set.
+    if (const Status status = edit(trial_catalog); !status.ok())
+        return locate_reservation_error(status, request.body, *plan);
     if (!request.is_forced) RETURN_IF_ERROR(check_deleted_volumes_are_detached(controller, **catalog, *plan));
     if (is_dry_run) return describe_plan(*plan, is_dry_run);
     if (!plan->empty()) {

@@ -143,3 +143,9 @@ def test_the_largest_number_of_volumes_fits_in_one_file(cluster):
     assert list_changes(cluster, volumes + hosts) == []
     result = run_apply(cluster, '\n[[volumes]]\nname = "excess"\nsize = "1GB"', check=False)
     assert "line 2: volume excess would exceed" in result.stderr
+
+
+def test_an_excessive_reservation_names_its_line(applied_cluster):
+    content = '[[volumes]]\nname = "new"\nsize = "1PB"\nreserve = "1PB"\n'
+    assert "line 4: only" in run_apply(applied_cluster, content, check=False).stderr
+    assert "new" not in applied_cluster.list_volumes()
