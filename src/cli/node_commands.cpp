@@ -68,18 +68,18 @@ Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
         background_threads.push_back(process.add_background_thread(fmt::format("background-{}", thread_index)).runtime);
     }
     for (uint32_t thread_index = 0; thread_index < config.controller.worker_count; ++thread_index) {
-        const std::string name = fmt::format("worker-{}", thread_index);
-        workers.push_back(process
-                              .add_foreground_thread(name, layout.get_worker_position(thread_index),
-                                                     /*has_bulk_send_thread=*/layout.get_append_thread_count() > 0)
-                              .runtime);
+        const size_t position = layout.get_worker_position(thread_index);
+        const ForegroundThreadOptions options{position, is_reserved_on_shared_cpu(config, index, position),
+                                              /*has_bulk_send_thread=*/layout.get_append_thread_count() > 0};
+        workers.push_back(process.add_foreground_thread(fmt::format("worker-{}", thread_index), options).runtime);
     }
     std::vector<Runtime> append_threads;
     append_threads.reserve(layout.get_append_thread_count());
     for (size_t thread_index = 0; thread_index < layout.get_append_thread_count(); ++thread_index) {
-        const std::string name = fmt::format("append-{}", thread_index);
+        const size_t position = layout.get_append_thread_position(thread_index);
+        const ForegroundThreadOptions options{position, is_reserved_on_shared_cpu(config, index, position)};
         append_threads.push_back(
-            process.add_foreground_thread(name, layout.get_append_thread_position(thread_index)).runtime);
+            process.add_foreground_thread(fmt::format("append-{}", thread_index), options).runtime);
     }
     std::vector<Runtime> bulk_read_threads;
     while (bulk_read_threads.size() < divide_rounding_up(workers.size(), kControllerCount)) {
@@ -110,7 +110,7 @@ Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
     const auto restart_process = prepare_drive_restart(config, config_path, drive);
     NodeProcess process(config, config_path, drive, *config.preallocation.drive_memory);
     const NodeThread& background = process.add_background_thread("strips");
-    const NodeThread& foreground = process.add_foreground_thread("log", 0);
+    const NodeThread& foreground = process.add_foreground_thread("log");
     Reactor& log_reactor = foreground.thread->get_reactor();
     if (const Status status = check_log_device_is_durable(config, drive); !status.ok()) exit_with_error(status);
     const uint64_t log_size = config.log.device_size / kBlockSize * kBlockSize;

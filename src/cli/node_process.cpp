@@ -46,15 +46,16 @@ const NodeThread& NodeProcess::add_bulk_read_thread(size_t index) {
     return thread;
 }
 
-const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t position,
-                                                     bool has_bulk_send_thread) {
-    ReactorThreadOptions options{name,
-                                 {},
-                                 {.polling = {*config_.io.poll_duration, config_.io.yield_when_idle},
-                                  .has_bulk_send_thread = has_bulk_send_thread}};
+const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, const ForegroundThreadOptions& options) {
+    ReactorThreadOptions thread_options{name,
+                                        {},
+                                        {.polling = {*config_.io.poll_duration, config_.io.yield_when_idle},
+                                         .has_bulk_send_thread = options.has_bulk_send_thread}};
+    std::vector<int>& thread_cpus =
+        options.is_pinned_only_while_polling ? thread_options.reactor.polling.polling_cpus : thread_options.cpus;
     if (const std::vector<int>& cpus = node_.foreground_cpus; !cpus.empty())
-        options.cpus = {cpus[position % cpus.size()]};
-    return add_thread(std::move(options), &threads_.at(position % background_thread_count_));
+        thread_cpus = {cpus[options.position % cpus.size()]};
+    return add_thread(std::move(thread_options), &threads_.at(options.position % background_thread_count_));
 }
 
 const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const NodeThread* object_store_thread) {

@@ -26,6 +26,12 @@ struct NodeThread {
     Runtime runtime;
 };
 
+struct ForegroundThreadOptions {
+    size_t position = 0;  // An index into the node's foreground_cpus, which repeat if they are too few.
+    bool is_pinned_only_while_polling = false;  // It otherwise runs on the background CPUs.
+    bool has_bulk_send_thread = false;
+};
+
 class NodeProcess {
 public:
     // Confines the calling thread, and so every thread that is not pinned later, to the node's background CPUs.
@@ -37,9 +43,7 @@ public:
     // These send their S3 requests through the background threads, which must be added first.
     const NodeThread& add_control_thread();
     const NodeThread& add_bulk_read_thread(size_t index);
-    // `position` is an index into the node's foreground_cpus, which repeat if they are too few.
-    const NodeThread& add_foreground_thread(const std::string& name, size_t position,
-                                            bool has_bulk_send_thread = false);
+    const NodeThread& add_foreground_thread(const std::string& name, const ForegroundThreadOptions& options = {});
 
     // Returns the runtime of `thread`, whose bursts of HTTPS transfers go to new threads on the other background CPUs.
     // No thread may be added afterwards.

@@ -105,6 +105,16 @@ void apply_controller_defaults(Config& config, size_t index, const NodeResources
     memory = memory.value_or(std::min(heap_size, dedicated.memory_bytes / 4));
 }
 
+bool is_reserved_on_shared_cpu(const Config& config, size_t index, size_t position) {
+    const ThreadLayout layout(config.controller);
+    const NodeConfig& node = config.controllers[index];
+    const NodeConfig& peer = config.controllers[(index + 1) % config.controllers.size()];
+    if (layout.get_set_count() == 1 || position / layout.get_threads_per_set() == index) return false;
+    if (node.foreground_cpus.empty() || node.background_cpus.empty() || config.io.poll_duration == 0ns) return false;
+    return node.foreground_cpus.size() < layout.get_thread_count() ||
+           (node.host == peer.host && node.foreground_cpus == peer.foreground_cpus);
+}
+
 void apply_drive_defaults(Config& config, size_t index, const NodeResources& resources) {
     const NodeResources dedicated = get_dedicated_resources(config, config.get_drive_node(index), resources);
     choose_polling(config.io, config.get_drive_node(index), dedicated, {1, kMinBackgroundCpuCount, index});

@@ -22,4 +22,7 @@ NodeResources detect_node_resources();
 void apply_controller_defaults(Config& config, size_t index, const NodeResources& resources);
 void apply_drive_defaults(Config& config, size_t index, const NodeResources& resources);
 
+// True if the thread at `position` of controller `index` sleeps until a failover, and a busy thread has the same CPU.
+bool is_reserved_on_shared_cpu(const Config& config, size_t index, size_t position);
+
 }  // namespace vdarray

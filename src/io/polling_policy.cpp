@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "io/busy_meter.h"
+#include "io/cpu_affinity.h"
 
 namespace vdarray {
 namespace {
@@ -27,6 +28,17 @@ Duration PollingPolicy::get_idle_limit() const {
     return options_.poll_duration * (busy_iteration_count_ >= kSustainedIterationCount ? kSustainedLoadFactor : 1);
 }
 
+void PollingPolicy::update_affinity(Instant now) {
+    if (is_polling()) {
+        last_polling_time_ = now;
+        if (!previous_cpus_.empty()) return;
+        previous_cpus_ = get_allowed_cpus();
+        pin_current_thread(options_.polling_cpus, "a polling thread");
+    } else if (!previous_cpus_.empty() && now - last_polling_time_ >= kUnpinDelay) {
+        pin_current_thread(std::exchange(previous_cpus_, {}), "an idle thread");
+    }
+}
+
 void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
     // A polling thread that was descheduled has not been idle, and must not add a wake-up to the delay.
     const bool was_idle = !has_event || !is_polling();
@@ -39,6 +51,7 @@ void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
         last_event_time_ = start_time;
         ++busy_iteration_count_;
     }
+    if (!options_.polling_cpus.empty()) update_affinity(start_time);
     const bool follows_work = std::exchange(was_last_iteration_busy_, has_event && is_polling());
     BusyMeter* const meter = BusyMeter::find_current();
     if (meter != nullptr) meter->record_iteration(start_time, is_polling());

@@ -62,6 +62,17 @@ TEST_F(NodeDefaultsTest, BackgroundThreadsShareNoCoreWithForegroundThreads) {
         EXPECT_EQ(node.foreground_cpus.at(index + 6), node.foreground_cpus[index] ^ 8);
 }
 
+TEST_F(NodeDefaultsTest, OnlyReservedThreadsWithoutADedicatedCpuCountAsSharing) {
+    constexpr size_t kLastReservedPosition = 5;  // Of controller 1.
+    EXPECT_TRUE(is_reserved_on_shared_cpu(resolve_controller(12), 1, kLastReservedPosition));
+    EXPECT_FALSE(is_reserved_on_shared_cpu(resolve_controller(12), 1, kLastReservedPosition + 1));
+    Config resolved = resolve_controller(16);
+    resolved.controllers[0].foreground_cpus = resolved.controllers[1].foreground_cpus;
+    EXPECT_FALSE(is_reserved_on_shared_cpu(resolved, 1, kLastReservedPosition));
+    resolved.controllers[0].host = resolved.controllers[1].host;
+    EXPECT_TRUE(is_reserved_on_shared_cpu(resolved, 1, kLastReservedPosition));
+}
+
 TEST_F(NodeDefaultsTest, HeapCoversAFailoverWithinAQuarterOfTheMemory) {
     EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 7 * kGiB);
     resources.memory_bytes = 4 * kGiB;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "io/busy_meter.h"
+#include "io/cpu_affinity.h"
 
 namespace vdarray {
 namespace {
@@ -61,6 +62,26 @@ TEST_F(PollingPolicyTest, BusyTimeCountsOnlyIterationsWithEvents) {
         run_iterations(2, 10us, true);
         run_iterations(20, 10us, false);
         EXPECT_EQ(get_busy_time() - initial_busy_time, 30us);
+    }).join();
+}
+
+TEST_F(PollingPolicyTest, ThreadIsPinnedFromTheStartOfPollingUntilTheUnpinDelay) {
+    const std::vector<int> initial_cpus = get_allowed_cpus();
+    if (initial_cpus.size() < 2) GTEST_SKIP() << "needs 2 CPUs";
+    const std::vector<int> polling_cpus{initial_cpus.back()};
+    std::thread([&] {
+        PollingPolicy moving_policy({.poll_duration = 1ms, .polling_cpus = polling_cpus});
+        const auto get_cpus_after_events = [&](int count, Duration interval) {
+            for (int index = 0; index < count; ++index) {
+                moving_policy.finish_iteration(time += interval, false);
+                moving_policy.finish_iteration(time, true);
+            }
+            return get_allowed_cpus();
+        };
+        EXPECT_EQ(get_cpus_after_events(100, 100ms), initial_cpus);
+        EXPECT_EQ(get_cpus_after_events(100, 10us), polling_cpus);
+        EXPECT_EQ(get_cpus_after_events(9, PollingPolicy::kUnpinDelay / 10), polling_cpus);
+        EXPECT_EQ(get_cpus_after_events(2, PollingPolicy::kUnpinDelay / 10), initial_cpus);
     }).join();
 }
 
