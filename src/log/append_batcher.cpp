@@ -165,7 +165,7 @@ void AppendBatcher::submit_batch() {
     schedule_->publish_entry({send_time_, rotation_});
     const SlotMask stream_slots = stream_->get_responding_slots(drives_.get_index(), batch_time_) & ~failed_slots_;
     for (const size_t slot : ranking_) targets_[slot].has_used_stream |= has_slot(stream_slots, slot);
-    stream_->post_part(drives_.get_index(), {batch_, stream_slots, send_time_});
+    stream_->post_part(drives_.get_index(), rotation_, {batch_, stream_slots, send_time_});
     if (const SlotMask own_slots = choose_slots(kAllSlots & ~stream_slots, kDriveGroupSize))
         sender_.schedule_part({batch_, own_slots, send_time_});
     posted_batches_.emplace_back(batch_number_, batch_);

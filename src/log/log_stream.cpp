@@ -7,6 +7,17 @@ constexpr int64_t kRotationModulus = std::bit_ceil(kDriveGroupSize);
 // Without a report for this many heartbeat intervals, the workers use their own connections to the drive.
 constexpr int kMaxReportAge = 3;
 
+// Each thread has the same number of slots for itself. The threads take turns at the remaining ones.
+SlotMask get_thread_slots(size_t thread_index, size_t thread_count, size_t rotation) {
+    const size_t exclusive_slot_count = kDriveGroupSize / thread_count * thread_count;
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if ((slot + (slot < exclusive_slot_count ? 0 : rotation)) % thread_count == thread_index)
+            slots |= get_slot_bit(slot);
+    }
+    return slots;
+}
+
 }  // namespace
 
 BatchSchedule::Entry BatchSchedule::decode_entry(int64_t value) {
@@ -30,9 +41,9 @@ void BatchSchedule::publish_entry(Entry entry) {
 class LogStream::DriveGroupSender final : DriveGroup::Observer {
 public:
     DriveGroupSender(const Runtime& runtime, const Config& config, size_t drive_group, SlotMask slots,
-                     DriveGroupState& state)
+                     ReportTimes& report_times)
         : executor_(runtime.executor),
-          state_(state),
+          report_times_(report_times),
           drives_(
               runtime, config, drive_group, [] { return DriveHeartbeat{}; }, nullptr, slots),
           sender_(runtime.executor, drives_) {
@@ -42,9 +53,9 @@ public:
     BatchSender& get_sender() { return sender_; }
 
 private:
-    void on_report(size_t slot) override { state_.report_times[slot] = executor_.get_time(); }
+    void on_report(size_t slot) override { report_times_[slot] = executor_.get_time(); }
     void on_disconnect(size_t slot) override {
-        state_.report_times[slot] = Instant::min();
+        report_times_[slot] = Instant::min();
         sender_.handle_disconnect(slot);
     }
     void on_reply(size_t slot, Channel& channel, const Message& message) override {
@@ -52,39 +63,39 @@ private:
     }
 
     Executor& executor_;
-    DriveGroupState& state_;
+    ReportTimes& report_times_;
     DriveGroup drives_;
     BatchSender sender_;
 };
 
 struct LogStream::AppendThread {
     Runtime runtime;
+    std::array<SlotMask, kDriveGroupSize> slots_by_rotation{};
+    SlotMask connected_slots = 0;
     std::array<std::unique_ptr<DriveGroupSender>, kMaxDriveCount / kDriveGroupSize> senders;  // By drive group.
 };
 
 LogStream::LogStream(std::span<const Runtime> threads, const Config& config) : config_(config) {
-    for (const Runtime& runtime : threads) threads_.push_back(std::make_unique<AppendThread>(runtime));
-    for (DriveGroupState& state : drive_groups_) {
-        for (std::atomic<Instant>& report_time : state.report_times) report_time = Instant::min();
+    for (size_t index = 0; index < threads.size(); ++index) {
+        AppendThread& thread = *threads_.emplace_back(std::make_unique<AppendThread>(threads[index]));
+        for (size_t rotation = 0; rotation < kDriveGroupSize; ++rotation) {
+            thread.slots_by_rotation[rotation] = get_thread_slots(index, threads.size(), rotation);
+            thread.connected_slots |= thread.slots_by_rotation[rotation];
+        }
+        for (DriveGroupState& state : drive_groups_) std::ranges::fill(state.report_times.at(index), Instant::min());
     }
 }
 
 LogStream::~LogStream() = default;
-
-SlotMask LogStream::get_thread_slots(size_t thread_index, size_t drive_group) const {
-    SlotMask slots = 0;
-    for (size_t slot = (thread_index + drive_group) % threads_.size(); slot < kDriveGroupSize; slot += threads_.size())
-        slots |= get_slot_bit(slot);
-    return slots;
-}
 
 LogStream::DriveGroupState& LogStream::connect_drives(size_t drive_group) {
     for (size_t index = 0; index < threads_.size(); ++index) {
         threads_[index]->runtime.executor.post([this, index, drive_group] {
             AppendThread& thread = *threads_[index];
             if (thread.senders[drive_group]) return;
-            thread.senders[drive_group] = std::make_unique<DriveGroupSender>(
-                thread.runtime, config_, drive_group, get_thread_slots(index, drive_group), drive_groups_[drive_group]);
+            thread.senders[drive_group] =
+                std::make_unique<DriveGroupSender>(thread.runtime, config_, drive_group, thread.connected_slots,
+                                                   drive_groups_[drive_group].report_times[index]);
         });
     }
     return drive_groups_[drive_group];
@@ -92,20 +103,23 @@ LogStream::DriveGroupState& LogStream::connect_drives(size_t drive_group) {
 
 SlotMask LogStream::get_responding_slots(size_t drive_group, Instant now) const {
     const Instant min_report_time = now - kMaxReportAge * config_.array.heartbeat_interval;
-    SlotMask slots = 0;
-    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        if (drive_groups_[drive_group].report_times[slot].load() >= min_report_time) slots |= get_slot_bit(slot);
+    SlotMask slots = kAllSlots;
+    for (size_t index = 0; index < threads_.size(); ++index) {
+        const ReportTimes& report_times = drive_groups_[drive_group].report_times[index];
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+            if (has_slot(threads_[index]->connected_slots, slot) && report_times[slot].load() < min_report_time)
+                slots &= ~get_slot_bit(slot);
+        }
     }
     return slots;
 }
 
-void LogStream::post_part(size_t drive_group, const BatchSender::BatchPart& part) {
-    for (size_t index = 0; index < threads_.size(); ++index) {
-        const SlotMask slots = part.slots & get_thread_slots(index, drive_group);
+void LogStream::post_part(size_t drive_group, size_t rotation, const BatchSender::BatchPart& part) {
+    for (const std::unique_ptr<AppendThread>& thread : threads_) {
+        const SlotMask slots = part.slots & thread->slots_by_rotation[rotation];
         if (slots == 0) continue;
-        AppendThread& thread = *threads_[index];
-        thread.runtime.executor.post(
-            [&sender = thread.senders[drive_group],
+        thread->runtime.executor.post(
+            [&sender = thread->senders[drive_group],
              thread_part = BatchSender::BatchPart{part.batch, slots, part.send_time}]() mutable {
                 sender->get_sender().schedule_part(std::move(thread_part));
             });

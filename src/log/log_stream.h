@@ -29,12 +29,13 @@ private:
 // Any thread may call the methods.
 class LogStream {
 public:
+    // By slot, when an append thread last received a report on an open connection, or Instant::min().
+    struct alignas(kCacheLineSize) ReportTimes : std::array<std::atomic<Instant>, kDriveGroupSize> {};
     // Shared by the workers and the append threads.
     struct DriveGroupState {
         BatchSchedule append_schedule;
-        BatchSchedule check_schedule;  // For batches that have only view checks.
-        // When the append thread last received a report on an open connection, or Instant::min().
-        alignas(kCacheLineSize) std::array<std::atomic<Instant>, kDriveGroupSize> report_times;
+        BatchSchedule check_schedule;                           // For batches that have only view checks.
+        std::array<ReportTimes, kDriveGroupSize> report_times;  // By append thread.
     };
 
     // `config` outlives the stream.
@@ -43,16 +44,14 @@ public:
 
     // Starts to connect to the drives, unless an earlier call has.
     DriveGroupState& connect_drives(size_t drive_group);
-    // The slots whose append thread runs, and has a responding connection to the drive.
+    // The slots whose append threads all run, and have a responding connection to the drive.
     SlotMask get_responding_slots(size_t drive_group, Instant now) const;
-    // Requires an earlier call of connect_drives by this thread.
-    void post_part(size_t drive_group, const BatchSender::BatchPart& part);
+    // Requires an earlier call of connect_drives by this thread. `rotation` is that of the part's schedule entry.
+    void post_part(size_t drive_group, size_t rotation, const BatchSender::BatchPart& part);
 
 private:
     class DriveGroupSender;
     struct AppendThread;
-
-    SlotMask get_thread_slots(size_t thread_index, size_t drive_group) const;
 
     const Config& config_;
     std::array<DriveGroupState, kMaxDriveCount / kDriveGroupSize> drive_groups_;
