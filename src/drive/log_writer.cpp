@@ -15,6 +15,13 @@ constexpr size_t kMinSizeStep = 1 * kKiB;
 constexpr size_t kMaxFragmentSize =
     sizeof(FragmentHeader) + (kMaxRecordPayload + kMaxBlocksPerRecord * kEncryptionOverhead) / kDataFragmentCount;
 
+// Above 2,112 bytes, glibc 2.36 copies with REP MOVSB, which is slow on AMD Zen 3. See journal/reference-tail.md.
+void copy_in_chunks(ByteSpan source, uint8_t* destination) {
+    constexpr size_t kChunkSize = 2 * kKiB;
+    for (size_t offset = 0; offset < source.size(); offset += kChunkSize)
+        std::memcpy(destination + offset, source.data() + offset, std::min(kChunkSize, source.size() - offset));
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Executor& executor, LogRing& ring, LogMetrics& metrics, LogPosition head_position)
@@ -29,7 +36,7 @@ uint64_t LogWriter::get_required_space(uint64_t fragments_size) {
 FragmentLocation LogWriter::append_fragment(const FragmentView& fragment) {
     Write& write = get_open_write(fragment.bytes.size());
     const uint32_t offset = sizeof(LogWriteHeader) + write.header.fragments_size;
-    std::memcpy(write.bytes.data() + offset, fragment.bytes.data(), fragment.bytes.size());
+    copy_in_chunks(fragment.bytes, write.bytes.data() + offset);
     write.header.add_fragment(fragment);
     schedule_issue();
     return {write.header.position, offset};
