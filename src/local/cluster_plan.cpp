@@ -234,7 +234,7 @@ Result<bool> is_new_directory(const fs::path& directory) {
 }
 
 Result<ClusterPlan> make_initial_plan(const ClusterOptions& options) {
-    const Result<Profile> profile = find_profile(options.profile.value_or("dev"));
+    const Result<Profile> profile = find_profile(options.profile.value_or("dev"), get_allowed_cpus().size());
     RETURN_IF_ERROR(profile.status());
     const Result<bool> is_new = is_new_directory(options.directory);
     RETURN_IF_ERROR(is_new.status());

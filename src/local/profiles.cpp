@@ -28,10 +28,13 @@ Profile make_dev_profile() {
 }
 
 // The reference configuration of docs/performance.md.
-Profile make_saltmarsh_profile() {
+Profile make_saltmarsh_profile(size_t cpu_count) {
+    // Two more workers take their CPUs from the background threads. See journal/reference-tail.md.
+    constexpr size_t kMinCpuCountForTenWorkers = 32;
     return {.name = "saltmarsh",
             .settings =
                 {
+                    cpu_count >= kMinCpuCountForTenWorkers ? "controller.worker_count=10" : "controller.worker_count=8",
                     "controller.background_thread_count=6",
                     "controller.write_buffer_size=2GiB",
                     "controller.map_cache_size=4GiB",
@@ -58,8 +61,8 @@ Profile make_saltmarsh_profile() {
 
 }  // namespace
 
-Result<Profile> find_profile(std::string_view name) {
-    for (const Profile& profile : {make_dev_profile(), make_saltmarsh_profile()}) {
+Result<Profile> find_profile(std::string_view name, size_t cpu_count) {
+    for (const Profile& profile : {make_dev_profile(), make_saltmarsh_profile(cpu_count)}) {
         if (profile.name == name) return profile;
     }
     return make_error(StatusCode::kInvalidArgument, "unknown profile {:?}; use dev or saltmarsh", name);

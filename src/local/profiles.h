@@ -14,7 +14,8 @@ struct Profile {
     bool is_pinned = false;
 };
 
-Result<Profile> find_profile(std::string_view name);
+// `cpu_count` is the number of CPUs of the array and its clients together.
+Result<Profile> find_profile(std::string_view name, size_t cpu_count = 0);
 
 // Returns 2 controllers and the drives, with the profile's settings. Paths are relative to the array's directory.
 Config make_local_config(const Profile& profile, size_t drive_count = kDefaultDriveCount);

@@ -42,6 +42,15 @@ TEST(CpuLayoutTest, GivesUpAppendThreadsBeforeClientCpus) {
     }
 }
 
+TEST(CpuLayoutTest, ReferenceProfileHasTenWorkersFrom32Cpus) {
+    EXPECT_EQ(make_local_config(*find_profile("saltmarsh", 31)).controller.worker_count, 8);
+    Config config = make_local_config(*find_profile("saltmarsh", 32));
+    EXPECT_EQ(config.controller.worker_count, 10);
+    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 32)).size(), 5);
+    EXPECT_EQ(config.controllers[0].foreground_cpus.size(), 14);
+    EXPECT_EQ(config.controllers[0].background_cpus.size(), 6);
+}
+
 TEST(CpuLayoutTest, NeitherPinsNorPollsOnFewCpus) {
     Config config = make_local_config(*find_profile("saltmarsh"));
     assign_cpus(config, make_cpu_range(0, 32));
