@@ -16,6 +16,7 @@ from .nvme import NvmeHost
 from .server import start_server
 
 SHUTDOWN_TIMEOUT_SECONDS = 25
+MAX_SOCKET_PATH_LENGTH = 107
 
 
 def parse_arguments(version: str) -> argparse.Namespace:
@@ -35,6 +36,8 @@ def parse_arguments(version: str) -> argparse.Namespace:
     arguments = parser.parse_args()
     if not arguments.listen.startswith("unix:"):  # CSI has no authentication.
         parser.error(f"--listen or CSI_ENDPOINT must be unix://PATH, not {arguments.listen!r}")
+    if len(arguments.listen.removeprefix("unix:").removeprefix("//").encode()) > MAX_SOCKET_PATH_LENGTH:
+        parser.error(f"the path of socket {arguments.listen} is longer than {MAX_SOCKET_PATH_LENGTH} bytes")
     for endpoint in arguments.endpoints:
         if not endpoint.startswith(("http://", "https://")):
             parser.error(f"--endpoints: {endpoint!r} must start with http:// or https://")
