@@ -37,4 +37,5 @@ log still start at the durable checkpoint, and any root may omit the local one. 
 |---|---|
 | A bypassed drive gets its strip on a second connection, and owners rebuild what a drive cannot refill | The three reproductions of reads that stop in an outage pass. The two changes were not run separately. |
 | A read fetches all its evicted records before it fills its blocks again | A 32 MiB read of 512-byte writes took 0.39 to 0.47 s in 5 runs on a busy machine, against up to 63 s on 0.5. |
+| The recovery plan merges 64 holders at a time | `plan_recovery` alone, for 20 million records: 96 to 109 ms of CPU time, against 502 to 548 ms, in 3 runs each. |
 | Two thirds of the log reserve belong to takeovers | Reads continue after a takeover on full logs. It costs 1 MiB of log per shard. A log under 6.2 MiB per shard has less than those two thirds, and one under 2.1 MiB per shard none. |

@@ -39,7 +39,8 @@ void EvictedRecords::add_records(Epoch epoch, Sequence first_sequence, uint64_t 
         return entry.first == key && entry.second.sequences.first_value <= first_sequence &&
                merged_span.last_position - merged_span.first_position <= max_span_size_;
     };
-    if (block == blocks_.begin() || !can_extend(*--block)) block = blocks_.insert({key, {{first_sequence}}});
+    const bool has_block = block != blocks_.begin() && can_extend(*std::prev(block));
+    block = has_block ? std::prev(block) : blocks_.insert({key, {{first_sequence}}});
     block->second.sequences.insert_word(first_sequence, mask);
     block->second.span.add_span(span);
     total_span_.add_span(span);

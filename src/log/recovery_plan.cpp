@@ -1,6 +1,7 @@
 #include "log/recovery_plan.h"
 
 #include <cstring>
+#include <ranges>
 
 #include "common/bytes.h"
 #include "common/mutation.h"
@@ -77,6 +78,30 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     return {};
 }
 
+constexpr uint64_t kWordLength = OffsetBitmap::kWordBitCount;
+
+// True if one range assigns all kWordLength records from `first_sequence` on to `epoch`.
+bool is_word_assigned(const Root& root, Sequence first_sequence, Epoch epoch) {
+    for (const EpochRange& range : root.ranges | std::views::reverse) {
+        if (range.first_sequence <= first_sequence) return range.epoch == epoch;
+        if (range.first_sequence - first_sequence < kWordLength) return false;
+    }
+    return false;
+}
+
+// Adds `slot` to element `first_index + index` for each set bit of `word`. A long outage leaves millions of words.
+void add_holder(std::vector<SlotMask>& slots, size_t first_index, uint64_t word, size_t slot) {
+    static_assert(sizeof(SlotMask) == 1 && std::endian::native == std::endian::little);
+    constexpr uint64_t kLowBits = 0x0101010101010101;
+    if (slots.size() < first_index + kWordLength) slots.resize(first_index + kWordLength);
+    for (SlotMask* masks = slots.data() + first_index; word != 0; word >>= 8, masks += 8) {
+        const uint64_t spread_bits =
+            ((((word & 0xff) * kLowBits & 0x8040201008040201) + 0x7f * kLowBits) >> 7) & kLowBits;
+        const uint64_t value = load_object<uint64_t>({masks, 8}) | spread_bits << slot;
+        std::memcpy(masks, &value, sizeof(value));
+    }
+}
+
 // A fragment is the same whoever holds it, so the reports of non-members also count here.
 void collect_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
     const Root& root = plan.root;
@@ -96,15 +121,27 @@ void collect_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
             if (!root.ranges.empty() && epoch == root.ranges.back().epoch) {
                 plan.commit_sequence = std::max(plan.commit_sequence, held.highest_commit_sequence);
             }
-            held.records.sequences.visit_values([&](Sequence sequence) {
-                const uint64_t index = sequence - holders.first_sequence;
-                if (sequence < holders.first_sequence || index >= reported_count) return;
-                if (root.get_assigned_epoch(sequence) != epoch && is_rule_enabled(Rule::kRecordAssignedByRoot)) return;
-                if (index >= holders.slots.size()) holders.slots.resize(index + 1);
-                holders.slots[index] |= get_slot_bit(slot);
-            });
+            const OffsetBitmap& sequences = held.records.sequences;
+            for (size_t word_index = 0; word_index < sequences.words.size(); ++word_index) {
+                const Sequence first_sequence = sequences.first_value + word_index * kWordLength;
+                const uint64_t first_index = first_sequence - holders.first_sequence;
+                if (first_sequence >= holders.first_sequence && first_index < reported_count &&
+                    reported_count - first_index >= kWordLength && is_word_assigned(root, first_sequence, epoch)) {
+                    add_holder(holders.slots, first_index, sequences.words[word_index], slot);
+                    continue;
+                }
+                sequences.visit_word(word_index, [&](Sequence sequence) {
+                    const uint64_t index = sequence - holders.first_sequence;
+                    if (sequence < holders.first_sequence || index >= reported_count) return;
+                    if (root.get_assigned_epoch(sequence) != epoch && is_rule_enabled(Rule::kRecordAssignedByRoot))
+                        return;
+                    if (index >= holders.slots.size()) holders.slots.resize(index + 1);
+                    holders.slots[index] |= get_slot_bit(slot);
+                });
+            }
         }
     }
+    while (!holders.slots.empty() && holders.slots.back() == 0) holders.slots.pop_back();
 }
 
 bool has_too_few_fragments(SlotMask holders) { return count_slots(holders) < kDataFragmentCount; }

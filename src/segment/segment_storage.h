@@ -60,7 +60,7 @@ public:
     // Likewise, and then gives true. If the object store stalls, gives false once the drives have enough strips to
     // rebuild the others. The caller must then upload the segment, through get_local_segments().
     virtual Task<bool> write_or_store_segment(ShardAddress shard, SegmentId segment, SegmentData data) {
-        co_await write_segment(std::move(shard), segment, std::move(data));
+        co_await write_segment(shard, segment, std::move(data));
         co_return true;
     }
     virtual LocalSegments& get_local_segments() { std::abort(); }

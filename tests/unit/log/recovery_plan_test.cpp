@@ -45,6 +45,26 @@ TEST_F(RecoveryPlanTest, NeedsFiveMembers) {
     EXPECT_EQ(plan_recovery(reports, false)->replied_members, 0b1001111);
 }
 
+TEST_F(RecoveryPlanTest, FindsTheHoldersOfALongBacklogAcrossEpochs) {
+    root.ranges = {{kOldEpoch, 1}, {kOpenEpoch, 1000}};
+    root.checkpoint.flushed_sequence = 10;
+    add_replies({0, 1, 2, 3, 4, 5, 6});
+    std::vector<SlotMask> expected_slots(3000 - 10);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        for (const Epoch epoch : {kOldEpoch, kOpenEpoch}) {
+            HeldRecords held{{epoch, {slot}}};
+            for (Sequence sequence = slot; sequence <= 3000; ++sequence) {
+                if ((sequence * sequence + epoch.get_counter() + slot) % kDriveGroupSize < 2) continue;
+                held.records.sequences.insert(sequence);
+                if (sequence > 10 && root.get_assigned_epoch(sequence) == epoch)
+                    expected_slots[sequence - 11] |= get_slot_bit(slot);
+            }
+            reports[slot]->reply.held.push_back(held);
+        }
+    }
+    EXPECT_EQ(plan_recovery(reports, false)->holders.slots, expected_slots);
+}
+
 TEST_F(RecoveryPlanTest, LogIsCompleteIfItHoldsEveryRecordThatItsMemberAcknowledged) {
     add_replies({0, 1, 2, 3, 4, 5});
     add_record(1, {1, 2, 3, 4});
