@@ -183,6 +183,8 @@ TEST(RestorePointTest, StalledShardDelaysOtherWritesOnceByAtMostTwoMilliseconds)
                                    kBlockSize};
         int delayed_count = 0;
         for (int round = 0; round < 500 && delayed_count == 0; ++round) {
+            // After 2 s of pauses, controller 1 would yield its shards as slow, and none could stall any more.
+            if (round % 4 == 3) context.wait_for(3s);
             const Script::FaultId pause = script.injector.pause_controller_thread(1, /*thread=*/0);
             for (const Duration end_time = context.get_time() + 300ms; context.get_time() < end_time;) {
                 const Duration start_time = context.get_time();
