@@ -58,15 +58,16 @@ TEST(Replay, AsksNoFurtherDrivesWhileAllQueuesAreLong) {
         take_over_backlog(script, 4 * kWriteBufferSize);
         script.wait_for(2s);
         const double initial_bytes = sum_log_read_bytes(script);
-        const uint64_t remaining_bytes = get_shard_status(script, kInheritedShard).replay_remaining_bytes;
-        script.set_log_latency(300ms);
+        script.set_log_latency(400ms);
         script.set_bucket_reachable(true);
-        for (int count = 0; get_shard_status(script, kInheritedShard).replay_remaining_bytes > 0; ++count) {
-            ASSERT_LT(count, 600) << "the replay has not ended after 60 s";
-            script.wait_for(100ms);
+        for (int count = 0; sum_log_read_bytes(script) == initial_bytes; ++count) {
+            ASSERT_LT(count, 1000) << "the replay has not continued after 10 s";
+            script.wait_for(10ms);
         }
-        script.wait_for(2s);
-        EXPECT_LT(sum_log_read_bytes(script) - initial_bytes, 1.5 * remaining_bytes);
+        script.wait_for(150ms);
+        const double requested_bytes = sum_log_read_bytes(script);
+        script.wait_for(200ms);
+        EXPECT_EQ(sum_log_read_bytes(script), requested_bytes);
         script.set_log_latency(100us);
     });
 }
