@@ -204,7 +204,7 @@ def guard_memory(array: LocalArray) -> Iterator[None]:
         while not is_finished.wait(MEMORY_POLL_SECONDS):
             if read_memory_bytes("MemAvailable") < MIN_AVAILABLE_BYTES:
                 print(f"error: less than {MIN_AVAILABLE_BYTES} bytes of memory are available", file=sys.stderr)
-                with contextlib.suppress(ProcessLookupError):
+                with contextlib.suppress(OSError, KeyError):  # The object store may not have started.
                     array.signal_nodes(signal.SIGKILL, OBJECT_STORE)
                 return os.kill(os.getpid(), signal.SIGTERM)
 
@@ -240,8 +240,8 @@ def create_array(
         array = LocalArray(directory, binary, ALL_CPUS[:cpu_count], cleanup, reserve)
         cleanup.callback(remove_array, array, reserve)
         try:
-            array.start_nodes(*up_arguments)
             with guard_memory(array):
+                array.start_nodes(*up_arguments)
                 yield array
         finally:
             # An interrupted removal would leave tens of gigabytes in memory.
