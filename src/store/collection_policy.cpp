@@ -112,9 +112,6 @@ double get_pass_garbage_bytes(const CollectionInput& input, double share, double
 
 // Survivors are stored twice until their victims are deleted, so passes divide the pool's free space among them.
 uint64_t get_relocation_budget(const ShardSummary& shard, const PoolSpace& pool, double share) {
-    // During a replay only the inherited half of the shards flushes, and so only that half starts passes.
-    if (pool.controller_backlog.replay_remaining_bytes > 0 && pool.usage.deferred_bytes > 0)
-        share = std::min(1.0, kControllerCount * share);
     const double free_bytes = get_free_bytes(pool);
     const double pool_budget =
         std::min({kRelocationOvercommit * free_bytes, free_bytes / 2 + kMaxOvercommitFraction * pool.capacity_bytes,

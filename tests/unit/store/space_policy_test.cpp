@@ -46,15 +46,5 @@ TEST(SpacePolicy, ScarceSpaceDelaysPassesInsteadOfShrinkingThem) {
     EXPECT_FALSE(plan_collection(input).has_value());
 }
 
-TEST(SpacePolicy, ReplayedShardsUseTheRelocationBudgetOfTheDeferredOnes) {
-    CollectionInput input{
-        .shard = {.stored_bytes = 4 * kPercent, .live_bytes = 5 * kPercent / 2, .upper_stored_bytes = kPercent},
-        .pool = make_pool(90 * kPercent, 0),
-        .segment_block_capacity = 1270};
-    const uint64_t budget = plan_collection(input).value().max_relocated_bytes;
-    input.pool.controller_backlog.replay_remaining_bytes = input.pool.usage.deferred_bytes = kPercent;
-    EXPECT_GT(plan_collection(input).value().max_relocated_bytes, 1.2 * budget);
-}
-
 }  // namespace
 }  // namespace vdarray
