@@ -125,6 +125,8 @@ class ArrayClient:
             http_session.headers["Authorization"] = f"Bearer {self._token_path.read_text('utf-8-sig').strip()}"
             # An idle connection would occupy one of the admin port's 8 threads.
             http_session.headers["Connection"] = "close"
+            # The array needs 17 s to compress a list of 8,000 volumes with Brotli, and 0.1 s to send it as is.
+            http_session.headers["Accept-Encoding"] = "identity"
             session = ArraySession(endpoint, http_session)
             session.fetch_base_version()
             return operation(session)

@@ -74,11 +74,11 @@ class CsiClient:
 
 
 @contextlib.contextmanager
-def run_controller_plugin(program, cluster):
-    """Yields a CsiClient."""
+def run_controller_plugin(program, cluster, *extra_arguments):
+    """Yields a CsiClient. extra_arguments override the defaults."""
     address = f"unix://{tempfile.mkdtemp(dir=cluster.scratch_directory)}/csi.sock"
     arguments = [program, "controller", "--listen", address, "--endpoints", get_endpoints(cluster),
-                 "--token-file", cluster.directory / "admin.token"]
+                 "--token-file", cluster.directory / "admin.token", *extra_arguments]
     options = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 100)]
     with subprocess.Popen(arguments) as process, grpc.insecure_channel(address, options) as channel:
         try:

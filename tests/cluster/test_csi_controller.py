@@ -8,8 +8,9 @@ import grpc
 import pytest
 import yaml
 
-from csi_plugin import BLOCK, FILE_SYSTEM, SHARED_BLOCK, run_controller_plugin, unpack_plugin
+from csi_plugin import BLOCK, FILE_SYSTEM, SHARED_BLOCK, get_endpoints, run_controller_plugin, unpack_plugin
 from harness import CONTROLLERS, GIB, MIB, run_command
+from test_admin_api import create_certificate
 
 
 @pytest.fixture(scope="module")
@@ -210,3 +211,16 @@ def test_concurrent_calls_succeed_across_a_controller_failure(program, cluster):
         volume_ids = {future.result() for future in futures}
     assert volume_ids == {volume["wwid"] for volume in cluster.list_volumes().values()}
     assert len(cluster.run_json("host", "list")[0]["volumes"]) == 32
+
+
+def test_the_plugin_uses_tls_and_reads_a_replaced_token(program, make_cluster):
+    cluster = make_cluster()
+    certificate, key = create_certificate(cluster)
+    cluster.start({"admin.tls_certificate_file": certificate, "admin.tls_key_file": key})
+    token_path = cluster.scratch_directory / "csi.token"
+    token_path.write_text(cluster.run_cli("token", "create", "reader").stdout)
+    arguments = ["--endpoints", get_endpoints(cluster).replace("http:", "https:"), "--ca-file", certificate]
+    with run_controller_plugin(program, cluster, *arguments, "--token-file", token_path) as plugin:
+        plugin.expect_error("PERMISSION_DENIED", "CreateVolume", name="data", volume_capabilities=[BLOCK])
+        token_path.write_text(cluster.run_cli("token", "create", "csi", "--role", "administrator").stdout)
+        assert plugin.create_volume("data") == cluster.list_volumes()["data"]["wwid"]
