@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "common/files.h"
 
@@ -21,16 +22,38 @@ Status check_destination(const std::filesystem::path& path, bool may_replace) {
                       path.string());
 }
 
+bool is_file_at_path(const FileDescriptor& descriptor, const std::string& path) {
+    struct stat opened{};
+    struct stat named{};
+    return fstat(descriptor.get(), &opened) == 0 && lstat(path.c_str(), &named) == 0 && opened.st_dev == named.st_dev &&
+           opened.st_ino == named.st_ino;
+}
+
+// An existing file is unlinked and not reused, because it can have another owner, mode or hard link.
+Result<FileDescriptor> create_locked_file(const std::string& path) {
+    while (true) {
+        FileDescriptor descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+        const bool is_new = descriptor.is_valid();
+        if (!is_new && errno == EEXIST)
+            descriptor = FileDescriptor(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+        if (!descriptor.is_valid()) return make_system_error(errno, "cannot create {}", path);
+        if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0)
+            return make_system_error(errno, "cannot lock {}, which another export may be writing", path);
+        // The previous holder of the lock can have renamed or unlinked the file.
+        if (!is_file_at_path(descriptor, path))
+            return make_error(StatusCode::kAborted, "another export has just replaced {}", path);
+        if (is_new) return descriptor;
+        if (unlink(path.c_str()) != 0) return make_system_error(errno, "cannot remove {}", path);
+    }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ImageFile>> ImageFile::create(const std::filesystem::path& path, bool may_replace) {
     RETURN_IF_ERROR(check_destination(path, may_replace));
-    const std::string partial_path = get_partial_path(path);
-    FileDescriptor descriptor(open(partial_path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-    if (!descriptor.is_valid()) return make_system_error(errno, "cannot create {}", partial_path);
-    if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0)
-        return make_system_error(errno, "cannot lock {}, which another export may be writing", partial_path);
-    return std::unique_ptr<ImageFile>(new ImageFile(path, std::move(descriptor), may_replace));
+    Result<FileDescriptor> descriptor = create_locked_file(get_partial_path(path));
+    RETURN_IF_ERROR(descriptor.status());
+    return std::unique_ptr<ImageFile>(new ImageFile(path, *std::move(descriptor), may_replace));
 }
 
 ImageFile::~ImageFile() {

@@ -17,14 +17,27 @@ constexpr size_t kWindowBlockCount = size_t{4} << 20;
 constexpr int kMaxAttemptCount = 3;
 constexpr size_t kMaxListedNameCount = 20;
 
+// Removes the @SNAPSHOT suffix of `name`, if it has one.
+std::string get_volume_name(const std::string& name) {
+    const std::optional<SnapshotName> parts = SnapshotName::parse(name);
+    return parts ? parts->volume : name;
+}
+
+const Volume* find_existing_or_deleted_volume(const Catalog& catalog, const std::string& name) {
+    if (const Volume* volume = catalog.find_volume(name)) return volume;
+    const Result<const RecoverableVolume*> deleted = get_recoverable_volume(catalog, name, std::nullopt);
+    return deleted.ok() ? &(*deleted)->volume : nullptr;
+}
+
 Result<Volume> find_exported_volume(const RestorePoint& point, const std::string& name) {
     const Catalog& catalog = point.catalog;
-    if (const Volume* volume = catalog.find_volume(name)) return *volume;
-    if (std::optional<Volume> snapshot = catalog.find_snapshot(name)) return *std::move(snapshot);
-    if (const auto deleted = get_recoverable_volume(catalog, name, std::nullopt); deleted.ok())
-        return (*deleted)->volume;
-    const std::optional<SnapshotName> parts = SnapshotName::parse(name);
-    const Volume* source = parts ? catalog.find_volume(parts->volume) : nullptr;
+    const Volume* source = find_existing_or_deleted_volume(catalog, get_volume_name(name));
+    if (source != nullptr) {
+        const std::optional<SnapshotName> parts = SnapshotName::parse(name);
+        if (!parts) return *source;
+        if (const Snapshot* snapshot = catalog.find_snapshot(source->id, parts->snapshot))
+            return catalog.describe_member(*snapshot, *source);
+    }
     std::vector<std::string> names;
     if (source == nullptr) {
         for (const auto& [volume_name, id] : index_volume_names(catalog)) names.emplace_back(volume_name);
@@ -41,7 +54,7 @@ Result<Volume> find_exported_volume(const RestorePoint& point, const std::string
     if (names.empty()) names.emplace_back("none");
     return make_error(StatusCode::kNotFound, "the restore point of array {:016x} has no {} {:?}; it has {}",
                       catalog.array_id, source == nullptr ? "volume" : "snapshot",
-                      parts && source == nullptr ? parts->volume : name, fmt::join(names, ", "));
+                      source == nullptr ? get_volume_name(name) : name, fmt::join(names, ", "));
 }
 
 class VolumeExport {
@@ -92,9 +105,8 @@ private:
         for (const auto bucket : {&Runtime::source_object_store, &Runtime::replica_object_store}) {
             if (runtime.*bucket == array.object_store) source_.bucket = bucket;
         }
-        const std::optional<SnapshotName> parts = SnapshotName::parse(options_.name);
         co_return co_await inspect_restore_point(
-            runtime, config_, array, {.extends_volumes = true, .volume_name = parts ? parts->volume : options_.name});
+            runtime, config_, array, {.extends_volumes = true, .volume_name = get_volume_name(options_.name)});
     }
 
     void set_source(const RestorePoint& point, const Volume& volume) {
@@ -112,7 +124,7 @@ private:
                    .bucket = point.bucket,
                    .hold_name = point.hold ? point.hold->get_qualified_name() : "",
                    .time_ms = point.instant_ms.value_or(shard.root.checkpoint.restore_point_ms),
-                   .is_deleted = !volume.is_snapshot() && catalog.find_volume(volume.id) == nullptr,
+                   .is_deleted = catalog.find_volume(get_volume_name(options_.name)) == nullptr,
                    .size_bytes = volume.size_bytes};
         for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
             if (snapshot.generation == volume.generation) report_.time_ms = snapshot.creation_time_ms;

@@ -1,5 +1,6 @@
 """`volume export`, which reads only the bucket."""
 
+import fcntl
 import json
 import os
 import random
@@ -80,6 +81,32 @@ def test_volumes_snapshots_clones_and_holds_are_exported_without_a_node(make_clu
     assert export_volume(cluster, "data", "--hold", "kept")[0] == held_content
     assert "--force" in run_export(cluster, "blank", check=False).stderr
     assert (cluster.scratch_directory / "image").read_bytes() == held_content
+
+
+def test_a_snapshot_of_a_deleted_volume_is_exported_over_an_existing_partial_file(make_cluster):
+    cluster = make_cluster().start(SETTINGS)
+    cluster.create_volumes("data", size="1MiB")
+    content = os.urandom(MIB)
+    cluster.write_volume("data", content)
+    cluster.run_cli("snapshot", "create", "old", "data")
+    cluster.write_volume("data", os.urandom(MIB))
+    cluster.run_cli("volume", "delete", "data", "--force")
+    wait_until_restorable(cluster)
+    assert get_export_error(cluster, "data@absent")["error"].endswith("it has data@old")
+
+    partial_path, link_path = cluster.scratch_directory / "image.partial", cluster.scratch_directory / "link"
+    partial_path.write_bytes(b"earlier")
+    partial_path.chmod(0o644)
+    link_path.hardlink_to(partial_path)
+    with partial_path.open("rb") as partial_file:
+        fcntl.flock(partial_file, fcntl.LOCK_EX)
+        assert "another export" in run_export(cluster, "data", check=False).stderr
+    run_export(cluster, "data")
+    assert (cluster.scratch_directory / "image").stat().st_mode & 0o777 == 0o600
+    assert link_path.read_bytes() == b"earlier"
+
+    image, report = export_volume(cluster, "data@old")
+    assert image == content and report["is_deleted"]
 
 
 def test_parity_replaces_two_objects_and_further_damage_or_a_wrong_key_leaves_no_file(make_cluster):
