@@ -27,6 +27,24 @@ std::optional<Json> wait_for_encryption_status(const AdminClient& client, const 
     return wait_until(is_satisfied, timeout, 50ms) ? std::make_optional(encryption) : std::nullopt;
 }
 
+// Succeeds once the replica, if the array has one, has every change that was acknowledged before this call.
+Status wait_until_key_is_replicated(const AdminClient& client) {
+    const auto start_time = std::chrono::steady_clock::now();
+    const auto is_replicated = [&] {
+        const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+        const Result<Json> status = client.get_status();
+        if (!status.ok()) return false;
+        const Json replica = status->value("replica", Json());
+        return replica.is_null() ||
+               (!replica.at("restore_point").is_null() && replica.at("lag_seconds").get<double>() < elapsed.count());
+    };
+    if (wait_until(is_replicated, kActivationTimeout, 50ms)) return {};
+    return make_error(StatusCode::kDeadlineExceeded,
+                      "the array uses the new key, but after {} a restore from the replica still needs an earlier one; "
+                      "keep the earlier keys until `vdarray status` shows a later restore point for the replica",
+                      format_duration(kActivationTimeout));
+}
+
 Result<Json> rotate_key(const AdminClient& client, bool is_forced) {
     // The file that the controllers last read can end with another unused key, which the operator is about to remove.
     std::this_thread::sleep_for(kKeyFileDelay);
@@ -37,7 +55,10 @@ Result<Json> rotate_key(const AdminClient& client, bool is_forced) {
     const auto is_key_in_effect = [&](const Json& encryption) {
         return encryption.at("key_id") == reply->at("key_id") && !encryption.at("is_key_pending");
     };
-    if (auto encryption = wait_for_encryption_status(client, is_key_in_effect, kActivationTimeout)) return *encryption;
+    if (auto encryption = wait_for_encryption_status(client, is_key_in_effect, kActivationTimeout)) {
+        RETURN_IF_ERROR(wait_until_key_is_replicated(client));
+        return *encryption;
+    }
     return make_error(StatusCode::kDeadlineExceeded,
                       "after {}, the bucket does not have the new catalog, so a restore can need either key; the array "
                       "continues, and `vdarray status` says when the new key has taken effect",

@@ -122,12 +122,22 @@ Task<Status> ReplicaService::load_newest_point() {
         segments = manifest.status();
     }
     if (!segments.ok() && !is_damage(segments.status())) co_return segments.status();
+    const ReplicaProgress inherited = options_.progress;
+    // Unless the previous leader reported this restore point or an earlier one, it can have found strips absent.
+    if (segments.ok() && (inherited.point_time_ms == 0 || inherited.point_time_ms > manifest->time_ms)) {
+        set_point(nullptr, {});
+        const Result<SweepResult> sweep = co_await sweep_strips(replica_, *segments, {});
+        CO_RETURN_IF_ERROR(sweep.status());
+        if (sweep->absent_strip_count > 0) {
+            has_searched_ = true;
+            co_return record_loss(fmt::format("{} strip(s)", sweep->absent_strip_count));
+        }
+    }
     has_searched_ = true;
     if (!segments.ok()) {
         set_point(nullptr, {});
         co_return Status();
     }
-    const ReplicaProgress& inherited = options_.progress;
     const uint64_t time_ms =
         inherited.point_time_ms == manifest->time_ms ? inherited.complete_time_ms : manifest->time_ms;
     copier_.set_copied_segments(*segments);

@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
 import pytest
@@ -185,6 +186,44 @@ def test_lost_objects_of_the_replica_are_copied_again(make_cluster, loses_everyt
     wait_until(lambda: list_replica_objects(cluster, "strips+0003"), "the strips are copied again")
     wait_until_replicated(cluster)
     check_restore(cluster, contents)
+
+
+def test_a_restarted_leader_lists_the_strips_before_it_reports_a_restore_point(make_cluster):
+    cluster, contents = start_replicated_cluster(make_cluster)
+    array_id = cluster.get_status()["array_id"]
+    cluster.kill_nodes(*CONTROLLERS, REPLICA_STORE)
+    # Parity keeps the block maps readable, so only a listing shows this loss.
+    for path in list_replica_objects(cluster, "strips+0003"):
+        path.unlink()
+    cluster.start_node(REPLICA_STORE)
+    cluster.set_bucket_denials([{"operations": ["LIST"], "prefix": f"{array_id}/strips/"}], "replica")
+    status = cluster.start().wait_for_status(lambda status: status["replica"]["is_failing"], "a listing has failed")
+    assert status["replica"]["restore_point"] is None
+
+    cluster.set_bucket_denials([], "replica")
+    wait_until_replicated(cluster)
+    check_restore(cluster, contents)
+
+
+def test_a_key_rotation_returns_once_the_new_key_opens_the_replica(make_cluster):
+    cluster, contents = start_replicated_cluster(make_cluster)
+    instant = wait_until_replicated(cluster)["restore_point"]
+    old_key_id = cluster.get_status()["encryption"]["key_id"]
+    new_key = os.urandom(32).hex() + "\n"
+    cluster.key_path.write_text(cluster.key_path.read_text() + new_key)
+    cluster.set_bucket_denials([{"operations": ["PUT"]}], "replica")
+    with ThreadPoolExecutor() as executor:
+        rotation = executor.submit(cluster.run_cli, "array", "rotate-key")
+        cluster.wait_for_status(lambda status: status["encryption"]["key_id"] != old_key_id, "the key has changed")
+        cluster.wait_for_status(lambda status: status["replica"]["lag_seconds"] > 3, "the replica lacks the change")
+        assert not rotation.done()
+        cluster.set_bucket_denials([], "replica")
+        rotation.result()
+    cluster.key_path.write_text(new_key)
+    destroy_region(cluster)
+    assert verify_bucket(cluster, "--bucket", "replica", "--before", instant)["is_whole"]
+    run_restore(cluster)
+    verify_volumes(cluster.start(), contents)
 
 
 def test_a_slow_copy_pins_its_restore_point_up_to_the_limit(make_cluster):
