@@ -41,3 +41,6 @@ In the benchmark the replica received 70 to 93% of the first bucket's bytes, bec
 The lag first came from the ages that the shards report. 20 seeds passed, and 14 of 405 more restored less than the lag promised. An age can be too low, for example after a takeover
 that follows a first write. The lag now counts from the last poll at which every log ended at the restore point, which left 2 of 606 seeds. Those
 were the rounding of the clock to milliseconds.
+
+Seed 119 later showed a third cause: a follower answered with the last report of a silent leader, whose lag was 0.4 s old. It now uses its own copy of the
+leader's progress while the leader is silent. Using that copy always would make the lag of an idle array depend on both controllers' clocks.

@@ -79,8 +79,8 @@ TEST(ReplicaTest, ReportedRestorePointSurvivesRandomFaultsAndTheLossOfTheRegion)
     };
     const RunOptions options{.schedule = run_schedule, .edit_tunables = enable_replica};
     expect_no_violation(options, /*seed_count=*/20);
-    // The ages that the shards report, or rounding, understated the lag in these.
-    for (const uint64_t seed : {113, 260, 284, 378, 563})
+    // The ages that the shards report, rounding, or the last report of a silent leader understated the lag in these.
+    for (const uint64_t seed : {113, 119, 260, 284, 378, 563})
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed=" << seed;
 }
 

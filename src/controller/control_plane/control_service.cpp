@@ -284,13 +284,19 @@ Task<ArrayStatus> ControlService::get_status() {
             if (shard.epoch > merged.epoch || (!merged.owner && merged.problem.empty())) merged = shard;
         }
     }
-    if (!status.catalog_shard.replica && status.config->replica.is_enabled() && status.catalog) {
+    std::optional<ReplicaStatus>& replica = status.catalog_shard.replica;
+    // The lag in the last report of a silent leader has grown since.
+    const bool is_lag_outdated =
+        replica && status.catalog_shard.owner != index_ && components_.collector.is_peer_silent();
+    if (status.catalog && (is_lag_outdated || (!replica && status.config->replica.is_enabled()))) {
+        if (!replica) {
+            replica.emplace().copy_error =
+                status.catalog_shard.owner ? "the leader was started without [replica] in its configuration file" : "";
+        }
         const ReplicaProgress& progress = components_.replica_progress;
-        status.catalog_shard.replica = {
-            .point_time_ms = progress.point_time_ms,
-            .lag = progress.get_lag(runtime_.executor.get_unix_time_ms(), status.catalog->creation_time_ms),
-            .copy_error =
-                status.catalog_shard.owner ? "the leader was started without [replica] in its configuration file" : ""};
+        replica->point_time_ms = progress.point_time_ms;
+        replica->lag = progress.get_lag(runtime_.executor.get_unix_time_ms(), status.catalog->creation_time_ms);
+        replica->is_current = false;
     }
     for (ShardStatus& shard : status.shards) {
         const Topology& topology = components_.catalog.get_snapshot()->topology;
