@@ -74,8 +74,10 @@ void DecisionFilter::filter_slowness(const FailoverInput& input, const FailoverD
                                      const SpeedObservation& speed) {
     const bool is_replaceable = decision.controllers[controller_].is_replaceable;
     irreplaceable_time_ = is_replaceable ? 0s : irreplaceable_time_ + interval_;
+    // A saturated link can hide the peer for a moment, so its absence must last.
+    const ControllerCapabilities& peer = input.controllers[1 - controller_].capabilities;
     if (irreplaceable_time_ > AccessMonitor::kMaxDetectionSkew ||
-        !is_eligible(classify_fitness(input.controllers[1 - controller_].capabilities)))
+        (peer.is_running && !is_eligible(classify_fitness(peer))))
         slowness_.skip_failback_delay();
     Hysteresis::Sample sample = speed_comparison_.add_observation(speed, slowness_.get_fault_time());
     sample.has_fault &= is_replaceable && is_rule_enabled(Rule::kYieldWhenSlow);
