@@ -105,15 +105,16 @@ TEST(RestorePointTest, LossOfObjectsReplacesAnOutdatedRestorePointBeforeTheFlush
         flush_first_shard();
         // The shards of the other drive group stay unflushed.
         for (ShardId shard = 1; shard < 4; ++shard) script.write(script.connect(1, shard));
-        const std::vector<RestorePointKey> keys = list_restore_points(script.scenario);
+        const RestorePointKey key = list_restore_points(script.scenario).back();
+        const auto is_replaced = [&] { return list_restore_points(script.scenario).back() != key; };
         flush_first_shard();
-        ASSERT_EQ(list_restore_points(script.scenario), keys);
+        ASSERT_FALSE(is_replaced());
         std::erase_if(script.context.simulation.get_bucket().objects, [](const auto& object) {
-            const std::optional<StripKey> key = parse_object_key(object.first);
-            return key && key->drive == 1;
+            const std::optional<StripKey> strip = parse_object_key(object.first);
+            return strip && strip->drive == 1;
         });
         script.restart_drives({1});
-        EXPECT_TRUE(script.context.wait_until([&] { return list_restore_points(script.scenario) != keys; }, 10s));
+        EXPECT_TRUE(script.context.wait_until(is_replaced, 10s));
     };
     const DirectedSchedule schedule{.steps = steps, .shard_count = 4, .drive_group_count = 2};
     EXPECT_EQ(run_seed(1, make_run_options(schedule)).violation, std::nullopt);
