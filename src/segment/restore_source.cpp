@@ -97,7 +97,8 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
             return read_beacon_object(object_store, {array_id, controller});
         });
     };
-    Duration upload_time{};  // The longest that a beacon has reported. Each renewal takes that much longer.
+    // The longest that a beacon has reported. One upload can take effect at its start, and the next at its end.
+    Duration upload_time{};
     const auto inspect_beacon = [&upload_time](const Result<Buffer>& object) {
         const BucketBeacon beacon = decode_beacon(object);
         upload_time = std::max<Duration>(upload_time, beacon.upload_duration_ms * 1ms);
@@ -119,7 +120,7 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
     // One renewal can be a late PUT of a controller that has stopped. It can skip serial numbers, because an earlier
     // late PUT can have replaced the beacon with an old one.
     int awaited_count = 1;
-    for (int poll_index = 0; poll_index < awaited_count * ((renewal_timeout + upload_time) / kBeaconPollInterval);
+    for (int poll_index = 0; poll_index < awaited_count * ((renewal_timeout + 2 * upload_time) / kBeaconPollInterval);
          ++poll_index) {
         co_await sleep_for(kBeaconPollInterval);
         for (Beacon& beacon : beacons) {
