@@ -149,6 +149,14 @@ std::string get_bearer_token(const httplib::Request& request) {
     return credentials.starts_with(kScheme) ? credentials.substr(kScheme.size()) : "";
 }
 
+// The library prefers Brotli at its highest quality, which takes seconds per megabyte, and has no setting for that.
+void refuse_brotli_encoding(const httplib::Request& request) {
+    const bool accepts_gzip = request.get_header_value("Accept-Encoding").find("gzip") != std::string::npos;
+    auto& headers = const_cast<httplib::Headers&>(request.headers);  // The library's object is not const.
+    headers.erase("Accept-Encoding");
+    if (accepts_gzip) headers.emplace("Accept-Encoding", "gzip");
+}
+
 bool is_equal_in_constant_time(const std::string& left, const std::string& right) {
     return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
@@ -179,6 +187,7 @@ HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string toke
     server_->set_error_handler(httplib::Server::Handler(std::bind_front(&HttpServer::handle_protocol_error, this)));
     // This runs before the body is read.
     server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+        refuse_brotli_encoding(request);
         // The library would decompress such a body without a limit.
         if (request.has_header("Content-Encoding") && request.get_header_value("Content-Encoding") != "identity") {
             set_result(response, make_error(StatusCode::kInvalidArgument,
