@@ -1,5 +1,7 @@
 """The REST API, its security, the metrics and the support bundle."""
 
+import contextlib
+import http.client
 import json
 import os
 import re
@@ -33,6 +35,16 @@ def list_header_names(document, operation):
     parameters = [shared_parameters[entry["$ref"].rpartition("/")[2]] if "$ref" in entry else entry
                   for entry in operation.get("parameters", [])]
     return [parameter["name"] for parameter in parameters if parameter["in"] == "header"]
+
+
+@pytest.mark.parametrize("accepted_encodings, expected_encoding", [("gzip, br", "gzip"), ("br", None)])
+def test_replies_are_not_compressed_with_brotli(shared_cluster, accepted_encodings, expected_encoding):
+    port = shared_cluster.get_node(0)["admin_port"]
+    headers = shared_cluster.make_api_headers("controller-0") | {"Accept-Encoding": accepted_encodings}
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, 30)) as connection:
+        connection.request("GET", "/v1/status", headers=headers)
+        response = connection.getresponse()
+        assert (response.status, response.getheader("Content-Encoding")) == (200, expected_encoding)
 
 
 def test_a_base_version_above_the_current_one_is_refused(shared_cluster):
