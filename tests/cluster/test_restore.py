@@ -154,8 +154,14 @@ def test_missing_data_is_refused_and_then_reads_as_errors(make_cluster):
     for volume in damaged_volumes:
         cluster.run_cli("volume", "delete", volume, "--purge")
     assert "reads of it fail: damaged-clone." in get_problem_text(cluster.get_status())
-    cluster.wait_for_status(lambda status: status["capacity"]["snapshot_count"] == 0, "the bucket has the catalog")
-    report = verify_bucket(cluster, "--quick", "--array-id", cluster.get_status()["array_id"])
+    status = cluster.wait_for_status(lambda status: status["capacity"]["snapshot_count"] == 0, "the snapshot is gone")
+
+    def get_report_after_purges():
+        report = verify_bucket(cluster, "--quick", "--array-id", status["array_id"])
+        names = {volume["name"] for volume in report["volumes"]}
+        return report if "damaged-clone" in names and names.isdisjoint(damaged_volumes) else None
+
+    report = wait_until(get_report_after_purges, "a restore point follows the purges", interval=0.2)
     assert select_volumes(report, "missing") == ["damaged-clone"]
     cluster.run_cli("volume", "delete", "damaged-clone", "--purge")
     cluster.wait_until_healthy()
