@@ -66,11 +66,12 @@ class Association:
     """An admin queue and its I/O queues. It sends no keep-alive commands."""
 
     def __init__(self, port, subsystem_nqn, host_nqn, keep_alive_ms=0, requested_queue_count=1, host_address=None,
-                 host_id=bytes(16), authenticate=None):
+                 host_id=bytes(16), authenticate=None, queue_size=32):
         """authenticate(queue, subsystem_nqn, host_nqn) is called for each queue whose Connect asks for it."""
         self._authenticate = authenticate
         self.authenticated_queue_count = 0
         self._port = port
+        self._queue_size = queue_size
         self._host_id = host_id
         self._source_address = (host_address, 0) if host_address else None
         self._nqns = (subsystem_nqn.encode(), host_nqn.encode())
@@ -154,7 +155,8 @@ class Association:
         connection.sendall(struct.pack("<BBBBI120x", INITIALIZE_REQUEST, 0, 128, 0, 128))
         receive_exactly(connection, 128)
         data = struct.pack("<16sH238x256s256s256x", self._host_id, controller_id, *self._nqns)
-        connection.sendall(encode_command(FABRICS, CONNECT, (queue_id << 16, 31, keep_alive_ms), data))
+        dwords = (queue_id << 16, self._queue_size - 1, keep_alive_ms)
+        connection.sendall(encode_command(FABRICS, CONNECT, dwords, data))
         return connection, receive_result(connection)
 
 

@@ -19,6 +19,8 @@ constexpr uint64_t kAbortNotPerformed = 1;
 constexpr size_t kEmptyLogSize = 64;
 // A host resets the path if an admin command times out, and cannot reconnect while the catalog is unavailable.
 constexpr Duration kCatalogTimeout = 5s;
+// A page of this many namespaces costs about as much as an I/O command.
+constexpr size_t kMaxUnpacedNamespaceCount = 64;
 
 bool is_log_page_read(const Command& command, LogPage page_type) {
     return static_cast<AdminOpcode>(command.opcode) == AdminOpcode::kGetLogPage &&
@@ -206,6 +208,12 @@ void AdminQueue::set_configuration(uint32_t configuration) {
 Task<> AdminQueue::execute_with_confirmed_catalog(CommandIndex index, uint64_t association) {
     std::optional<CatalogSnapshot> catalog;
     if (!is_catalog_unavailable_) catalog = co_await await_with_timeout(wait_for_catalog(), kCatalogTimeout);
+    // One confirmation resumes all the commands that waited for it. Each iteration builds one page per queue.
+    if (namespaces_.size() > kMaxUnpacedNamespaceCount) {
+        const std::shared_ptr<Semaphore> semaphore = page_semaphore_;
+        const Semaphore::Permit permit = co_await semaphore->acquire_permit();
+        co_await sleep_for(0ns);
+    }
     if (association != key_.association) co_return discard_command(index);
     if (catalog && (*catalog)->version > catalog_->version) update_namespaces(*catalog);
     if (!is_open()) co_return;

@@ -5,6 +5,7 @@
 #include "frontend/nvme/device_features.h"
 #include "frontend/nvme/pages.h"
 #include "frontend/nvme/subsystem.h"
+#include "io/semaphore.h"
 
 namespace vdarray::nvme {
 
@@ -101,6 +102,8 @@ private:
 
     CatalogSnapshot catalog_;
     bool is_catalog_unavailable_ = false;  // From a command's timeout until the next confirmation.
+    // Shared with the tasks, which the base class destroys after this member.
+    const std::shared_ptr<Semaphore> page_semaphore_ = std::make_shared<Semaphore>(1);
     NamespaceMap namespaces_;
     std::map<VolumeId, Attachment> attachments_;  // One per namespace.
     std::set<VolumeId> changed_namespaces_;

@@ -116,9 +116,8 @@ Bytes make_namespace_descriptor_page(ArrayId array_id, VolumeId volume) {
 
 Bytes make_active_namespace_page(const NamespaceMap& namespaces, uint32_t after_id) {
     Bytes page;
-    for (auto entry = namespaces.upper_bound(after_id); entry != namespaces.end(); ++entry) {
-        append_object(page, entry->first);
-    }
+    auto entry = namespaces.upper_bound(after_id);
+    for (; entry != namespaces.end() && page.size() < kIdentifySize; ++entry) append_object(page, entry->first);
     page.resize(kIdentifySize);
     return page;
 }
