@@ -79,9 +79,9 @@ def wait_until_stopped(pid):
     """Waits until SIGSTOP has reached every thread."""
     def is_stopped():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has just ended.
-            return all(") T " in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+            return all(re.search(r"\) [TtZX] ", path.read_text()) for path in Path(f"/proc/{pid}/task").glob("*/stat"))
 
-    wait_until(is_stopped, f"process {pid} has stopped")
+    wait_until(is_stopped, f"process {pid} has stopped", interval=0.002)
 
 
 needs_network_namespace = pytest.mark.skipif(
@@ -175,7 +175,10 @@ class Cluster:
             self.wait_for_exit(name)
 
     def pause_nodes(self, *names):
+        """Sends SIGSTOP to all the nodes, then waits for them to stop."""
         self._signal_nodes(names, signal.SIGSTOP)
+        for name in names:
+            wait_until_stopped(self.get_node(name)["pid"])
 
     def resume_nodes(self, *names):
         self._signal_nodes(names, signal.SIGCONT)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BINARY, CONTROLLERS, DRIVES, wait_until, wait_until_stopped
+from harness import BINARY, CONTROLLERS, DRIVES, wait_until
 from nvme_host import HOST_NQN, create_association, encode_write, receive_result
 
 
@@ -210,7 +210,6 @@ def test_a_follower_that_missed_a_revocation_enforces_it_when_it_gets_the_shard(
     with create_association(cluster, follower) as association:
         association.write_data(volume["id"], b"a" * 4096)
         cluster.pause_nodes(follower)
-        wait_until_stopped(cluster.get_node(follower)["pid"])
         association.io_queue.sendall(encode_write(volume["id"], b"b" * 4096))
         cluster.run_cli("host", "revoke", "db", name)
         head = "POST /v1/controller/drain?force=true HTTP/1.1\r\n"

@@ -6,7 +6,7 @@ import subprocess
 import nbd
 import pytest
 
-from harness import CONTROLLERS, GIB, KIB, MIB, run_command, wait_until_stopped
+from harness import CONTROLLERS, GIB, KIB, MIB, run_command
 
 IMAGE_SIZE = 8 * MIB
 
@@ -151,7 +151,6 @@ def test_qemu_leaves_a_silent_controller_within_10_seconds(cluster):
             print("read 0 4k", file=qemu.stdin, flush=True)
             assert any("read 4096/4096" in line for line in qemu.stdout)
             cluster.pause_nodes(CONTROLLERS[0])
-            wait_until_stopped(cluster.get_node(0)["pid"])
             qemu.communicate("read 0 4k\n", timeout=10)  # With one address, leaving the connection gives an error.
         except subprocess.TimeoutExpired:
             pytest.fail("the read has neither completed nor failed after 10 s")

@@ -11,7 +11,7 @@ import nbd
 import pytest
 
 from checked_load import wait_until_sole_owner
-from harness import CONTROLLERS, DRIVES, KIB, MIB, run_command, wait_until, wait_until_stopped
+from harness import CONTROLLERS, DRIVES, KIB, MIB, run_command, wait_until
 
 NBD_REQUEST_MAGIC, NBD_READ, NBD_WRITE, NBD_DISCONNECT, NBD_FLUSH = 0x25609513, 0, 1, 2, 3
 OLD_DATA, NEW_DATA = b"o" * 4096, b"n" * 4096
@@ -89,7 +89,6 @@ def test_a_write_that_arrives_with_the_close_applies_only_before_a_disconnect(ma
         send_write(connection, NEW_DATA)
         connection.recv(16)
         cluster.pause_nodes(CONTROLLERS[0])
-        wait_until_stopped(cluster.get_node(0)["pid"])
         send_write(connection, OLD_DATA)
         if has_disconnect_request:
             send_disconnect(connection)
@@ -112,7 +111,6 @@ def test_a_wait_for_memory_does_not_start_the_writes_that_arrived_with_the_close
         connection.sendall(struct.pack(">IHH20x", NBD_REQUEST_MAGIC, 0, NBD_FLUSH))
         connection.recv(16)
         cluster.pause_nodes(CONTROLLERS[0])
-        wait_until_stopped(cluster.get_node(0)["pid"])
         for offset in (0, 4 * KIB):
             send_write(connection, OLD_DATA, offset)
         if has_disconnect_request:

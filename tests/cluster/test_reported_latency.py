@@ -2,7 +2,7 @@
 
 import threading
 
-from harness import CONTROLLERS, wait_until, wait_until_stopped
+from harness import CONTROLLERS, wait_until
 
 
 def test_status_shows_no_latency_without_requests(cluster):
@@ -16,7 +16,6 @@ def test_latency_includes_the_wait_for_the_controller(make_cluster):
     with cluster.open_volume("volume") as handle:
         handle.flush()  # The connection has then reached its worker.
         cluster.pause_nodes(CONTROLLERS[0])
-        wait_until_stopped(cluster.get_node(0)["pid"])
         threading.Timer(3, cluster.resume_nodes, CONTROLLERS[:1]).start()
         handle.pwrite(bytes(4096), 0)
     seconds = wait_until(lambda: cluster.sum_metric("vdarray_client_latency_seconds_sum", CONTROLLERS), "it is counted")

@@ -8,7 +8,7 @@ import nbd
 import pytest
 
 from admin_requests import send_request
-from harness import CONTROLLERS, wait_until_stopped
+from harness import CONTROLLERS
 from nvme_host import (LBA_SIZE, Association, encode_command, encode_read, encode_write, get_subsystem_nqn,
                        receive_completion)
 
@@ -254,7 +254,6 @@ def test_a_write_held_by_a_paused_controller_does_not_follow_the_preemption(clus
         assert [victim.register_key(), survivor.register_key(), victim.acquire_reservation(1)] == [SUCCESS] * 3
         victim.write_data(volume_id, BLOCK)
         cluster.pause_nodes(paused_controller)
-        wait_until_stopped(cluster.get_node(paused_controller)["pid"])
         victim.io_queue.sendall(encode_write(volume_id, b"\xff" * LBA_SIZE))
         assert survivor.preempt_key(1) == SUCCESS
         cluster.resume_nodes(paused_controller)

@@ -45,7 +45,6 @@ def test_many_grants_neither_revive_a_revoked_write_nor_fail_another(make_cluste
         receive_result(association.io_queue)
         if fault == "follower-paused":
             cluster.pause_nodes(follower)
-            wait_until_stopped(cluster.get_node(follower)["pid"])
         for verb in ("revoke", "grant"):
             cluster.run_cli("host", verb, "db", revoked["name"])
         for index in range(3):
@@ -78,7 +77,6 @@ def test_a_takeover_after_missed_bulk_grants_keeps_an_older_grant(make_cluster):
         association.io_queue.sendall(encode_write(volume_id, NEW_DATA) + encode_command(FLUSH, volume_id))
         receive_result(association.io_queue)
         cluster.pause_nodes(follower)
-        wait_until_stopped(cluster.get_node(follower)["pid"])
         for host in ("db", "other"):
             cluster.run_cli("host", "grant", host, *names)
         cluster.kill_nodes(leader)
@@ -105,7 +103,6 @@ def test_a_takeover_by_a_follower_with_the_current_catalog_keeps_an_older_grant(
         for _ in range(2):  # The second read reports the version of the first to the leader.
             run_vdarray("host", "list", *target)
         cluster.pause_nodes(follower)
-        wait_until_stopped(cluster.get_node(follower)["pid"])
         for index in range(2):  # The stored catalog gets extra grants, so the next leader rewrites it.
             cluster.run_cli("host", "add", f"other-{index}", "--address", f"192.0.2.{index + 1}")
             cluster.run_cli("host", "grant", f"other-{index}", *names)

@@ -40,7 +40,6 @@ def count_received_bytes(cluster, owner):
 
 def pause_controller(cluster, index):
     cluster.pause_nodes(harness.CONTROLLERS[index])
-    harness.wait_until_stopped(cluster.get_node(index)["pid"])
 
 
 def forward_unconfirmed_write(cluster, owner, old_handle, new_handle):
