@@ -47,32 +47,7 @@ void inject_fault_into_outage(Script& script) {
 }
 
 void run_random_outages(Scenario& scenario) {
-    Script script(scenario);
-    SimulationRandom& random = script.context.random;
-    scenario.start_load();
-    for (int round = 0; round < 3; ++round) {
-        SimulatedBucket::Faults& faults = script.context.simulation.get_bucket().faults;
-        const Script::FaultId outage = script.injector.add_transient_fault("bucket outage", [&faults] { faults = {}; });
-        if (random.generate_bool(0.5)) {
-            faults.is_unreachable = true;
-        } else {
-            faults.error = absl::UnavailableError("injected outage");
-        }
-        for (size_t count = random.generate_between(1, 3); count > 0; --count) {
-            scenario.start_burst();
-            script.wait_for(random.generate_duration(300ms, 4s));
-            inject_fault_into_outage(script);
-        }
-        script.wait_for(random.generate_duration(0s, 3s));
-        script.injector.heal(outage);
-        // The next outage can find the uploads of this one unfinished.
-        if (random.generate_bool(0.5)) {
-            script.wait_for(random.generate_duration(0s, 1s));
-        } else {
-            scenario.expect_recovery();
-        }
-    }
-    scenario.expect_recovery();
+    run_outage_rounds(scenario);
     scenario.read_back_volumes();
     expect_restore(scenario, /*is_flushed=*/false);
 }
@@ -125,6 +100,35 @@ void take_over_a_local_checkpoint(Script& script) {
     expect_reads_without_bucket(script, 1);
     if (sum_controller_counters(script.scenario, "store_loaded_bytes_total") > 0)
         script.context.abort_run("local checkpoint", "its records were replayed although no disk has failed");
+}
+
+void run_outage_rounds(Scenario& scenario) {
+    Script script(scenario);
+    SimulationRandom& random = script.context.random;
+    scenario.start_load();
+    for (int round = 0; round < 3; ++round) {
+        SimulatedBucket::Faults& faults = script.context.simulation.get_bucket().faults;
+        const Script::FaultId outage = script.injector.add_transient_fault("bucket outage", [&faults] { faults = {}; });
+        if (random.generate_bool(0.5)) {
+            faults.is_unreachable = true;
+        } else {
+            faults.error = absl::UnavailableError("injected outage");
+        }
+        for (size_t count = random.generate_between(1, 3); count > 0; --count) {
+            scenario.start_burst();
+            script.wait_for(random.generate_duration(300ms, 4s));
+            inject_fault_into_outage(script);
+        }
+        script.wait_for(random.generate_duration(0s, 3s));
+        script.injector.heal(outage);
+        // The next outage can find the uploads of this one unfinished.
+        if (random.generate_bool(0.5)) {
+            script.wait_for(random.generate_duration(0s, 1s));
+        } else {
+            scenario.expect_recovery();
+        }
+    }
+    scenario.expect_recovery();
 }
 
 RunOptions make_random_local_checkpoint_options() {

@@ -16,6 +16,8 @@ void wipe_every_local_disk_in_a_power_cut(Script& script);
 void take_over_a_local_checkpoint(Script& script);
 
 // Under load, each bucket outage coincides with losses of local disks, drives, a controller or the power.
+void run_outage_rounds(Scenario& scenario);
+// Those rounds, a check of every volume, and a restore.
 RunOptions make_random_local_checkpoint_options();
 
 }  // namespace vdarray

@@ -44,8 +44,8 @@ int main(int argument_count, char** arguments) {
     app.add_flag_callback(
         "--spares-with-upgrade", [&] { options = make_random_spare_options(/*has_upgrade=*/true); },
         "As --spares, during a rolling upgrade");
-    app.add_flag_callback(
-        "--outages", [&] { options = {.edit_tunables = add_bucket_outages}; }, "Add long outages of the bucket");
+    bool has_outages = false;
+    app.add_flag("--outages", has_outages, "Add long outages of the bucket");
     bool is_wide = false;
     app.add_flag("--wide", is_wide, "Write segments of 12 data and 2 parity strips");
     uint32_t append_thread_count = 0;
@@ -59,6 +59,12 @@ int main(int argument_count, char** arguments) {
         ->check(CLI::IsMember(schedules));
 #endif
     CLI11_PARSE(app, argument_count, arguments);
+    if (has_outages) {
+        options.edit_tunables = [edit_tunables = options.edit_tunables](Tunables& tunables) {
+            if (edit_tunables) edit_tunables(tunables);
+            add_bucket_outages(tunables);
+        };
+    }
     if (is_wide) options = add_wide_segments(options);
     if (append_thread_count > 0) options = add_append_threads(options, append_thread_count);
     options.log_level = spdlog::level::from_str(log_level);

@@ -4,6 +4,7 @@
 
 #include "admin/health.h"
 #include "simulation/encryption_schedules.h"
+#include "simulation/local_checkpoint_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/snapshot_workload.h"
 
@@ -22,10 +23,13 @@ public:
     }
 
     // The hold must have its exports unchanged, whatever was deleted or collected since.
-    void restore_hold() {
+    void restore_hold() { restore_hold_after(&SnapshotRecovery::run_faults); }
+    void restore_hold_after_outages() { restore_hold_after(&SnapshotRecovery::run_outages); }
+
+    void restore_hold_after(void (SnapshotRecovery::*inject_faults)()) {
         Timer timer(context_.client.executor);
         timer.start(generate_delay(), [this] { workload_.schedule_hold(kHoldName); });
-        run_faults();
+        std::invoke(inject_faults, this);
         while (timer.is_pending() || workload_.is_hold_scheduled()) run_operations();
         // A second request would replace the pending hold with a later one.
         const auto is_hold_active = [this] {
@@ -142,6 +146,12 @@ private:
         stop_operations();
     }
 
+    void run_outages() {
+        workload_.start_random_operations();
+        run_outage_rounds(scenario_);
+        stop_operations();
+    }
+
     void run_operations(bool awaits_rotation = true) {
         const Duration duration = generate_delay();
         rotations_.spawn(rotate_key_after(duration / 2));
@@ -178,10 +188,20 @@ RunOptions make_recovery_options(void (SnapshotRecovery::*run_steps)()) {
                 }};
 }
 
+RunOptions make_outage_options() {
+    RunOptions options = make_recovery_options(&SnapshotRecovery::restore_hold_after_outages);
+    options.edit_tunables = [edit_tunables = options.edit_tunables](Tunables& tunables) {
+        edit_tunables(tunables);
+        make_random_local_checkpoint_options().edit_tunables(tunables);
+    };
+    return options;
+}
+
 }  // namespace
 
 std::map<std::string, RunOptions> list_snapshot_recovery_options() {
     return {{"hold-restore", make_recovery_options(&SnapshotRecovery::restore_hold)},
+            {"wiped-disks", make_outage_options()},
             {"forced-takeover", make_recovery_options(&SnapshotRecovery::force_takeover)},
             {"unreadable-segment", make_recovery_options(&SnapshotRecovery::remove_segments_temporarily)}};
 }

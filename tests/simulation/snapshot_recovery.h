@@ -5,7 +5,7 @@
 
 namespace vdarray {
 
-// By name: "hold-restore", "forced-takeover" and "unreadable-segment".
+// By name: "hold-restore", "forced-takeover", "unreadable-segment" and "wiped-disks".
 std::map<std::string, RunOptions> list_snapshot_recovery_options();
 
 }  // namespace vdarray
