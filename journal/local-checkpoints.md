@@ -30,6 +30,9 @@ log still start at the durable checkpoint, and any root may omit the local one. 
 - **Returning as soon as 3 drives are silent.** After a merge, the durable checkpoint needs the bucket, so a pause of 2 s would have stopped every read for the rest of the outage.
 - **The simulator's monitor** took the removal of a local copy for proof that a segment is dead, and then let a rollback of the bucket destroy its objects. Two of 45 seeds
   returned to a durable checkpoint that had lost data in that way. The limit is real, and is in the documentation: it takes the loss of objects and of 3 local disks.
+- **Returning whenever the bucket answers.** An outage can end with an emptied bucket. A pause of 3 drives for 5 s then discarded the local checkpoint, which had the only
+  readable block map, and reads of a real array failed although no drive had lost anything. A return that needs the bucket now lists the durable checkpoint's objects first. If one is
+  absent, it needs proof of a loss from the drives. Refusing every such return would be simpler, but one absent object would then stall a shard for good after a power cut.
 
 ## Related fixes, each by itself
 

@@ -3,7 +3,10 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "common/mutation.h"
+#include "segment/local_segments.h"
 #include "store/merge_validation.h"
 
 namespace vdarray {
@@ -57,6 +60,41 @@ bool is_placeholder_shadowed(const RunList& runs) {
 std::optional<std::vector<SegmentId>> list_segment_ids(const std::shared_ptr<const RunList>& runs) {
     if (!runs || std::ranges::any_of(*runs, &Run::is_placeholder)) return std::nullopt;
     return list_live_segments(*runs);
+}
+
+// Gives false after any error.
+Task<bool> is_checkpoint_in_bucket(const JobContext& context, ManifestState state) {
+    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*needs_all_strips=*/true);
+    if (!listed.ok()) co_return false;
+    std::set<SegmentId> ids;
+    for (const ListedSegment& segment : *listed) ids.insert(segment.id);
+    const Result<ManifestState> result = std::move(state);
+    const auto runs = co_await await_with_timeout(load_runs(context.reader, result), kFirstLoadTimeout);
+    co_return runs && runs->ok() && std::ranges::includes(ids, list_live_segments(**runs));
+}
+
+// Tells a loss beyond parity from drives that do not answer. The uploads stop at the first lost segment of the backlog.
+// Without a backlog, only a footer of `runs` can have been unreadable.
+Task<bool> confirm_local_loss(const JobContext& context, std::vector<RunReference> runs) {
+    const ChunkReader& reader = context.reader;
+    LocalSegments& local_segments = reader.storage.get_local_segments();
+    if (const std::vector<SegmentId> ids = reader.upload_backlog->list_segments(1); !ids.empty()) {
+        const std::optional<bool> is_uploaded = co_await await_with_timeout(
+            local_segments.upload_segment(reader.shard.get_strip_keys(ids.front()), kMaxLoadTimeout),
+            kFirstLoadTimeout);
+        co_return is_uploaded == false && reader.upload_backlog->contains_segment(ids.front());
+    }
+    std::vector<SegmentKeys> segments;
+    segments.reserve(runs.size());
+    for (const RunReference& run : runs) segments.push_back(reader.shard.get_strip_keys(run.address.segment));
+    const auto presences = co_await local_segments.query_strips(segments);
+    bool have_all_drives_answered = !runs.empty();
+    for (size_t index = 0; index < segments.size(); ++index) {
+        const auto& [stored_strips, absent_strips, strip_size] = presences[index];
+        if (absent_strips.count() > kParityStripCount) co_return true;
+        have_all_drives_answered &= (stored_strips | absent_strips).count() == segments[index].size();
+    }
+    co_return have_all_drives_answered;
 }
 
 }  // namespace
@@ -181,7 +219,8 @@ void Manifest::request_return(std::string cause) {
 }
 
 // Once a merge has replaced one of its runs, only the bucket has all of the durable checkpoint. A return without the
-// bucket would then stop every read, and not just those of the lost strips.
+// bucket would then stop every read, and not just those of the lost strips. If the bucket has lost those segments, the
+// local checkpoint is the only copy of their data, and is kept unless it is certainly damaged.
 Task<> Manifest::return_to_durable_checkpoint(std::string cause) {
     const ManifestState durable_state = decode_manifest_state(committed_checkpoint_.state).value_or(ManifestState());
     const bool needs_bucket = !std::ranges::all_of(durable_state.runs, [this](const RunReference& reference) {
@@ -190,6 +229,13 @@ Task<> Manifest::return_to_durable_checkpoint(std::string cause) {
     if (needs_bucket) {
         const auto copy = co_await await_with_timeout(log_.read_copied_checkpoint(), kFirstLoadTimeout);
         if (!copy || absl::IsUnavailable(copy->status()) || absl::IsPermissionDenied(copy->status())) co_return;
+        const auto check_bucket = [durable_state](const JobContext& context) {
+            return is_checkpoint_in_bucket(context, durable_state);
+        };
+        const auto check_drives = [runs = is_open() ? std::vector<RunReference>() : state_.runs](
+                                      const JobContext& context) { return confirm_local_loss(context, runs); };
+        if (!co_await jobs_.run_job(check_bucket) && !co_await jobs_.run_job(check_drives)) co_return;
+        if (!has_local_checkpoint()) co_return;  // The uploads have finished meanwhile.
     }
     log_.return_to_durable_checkpoint(cause);
 }

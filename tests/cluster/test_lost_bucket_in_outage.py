@@ -1,0 +1,66 @@
+"""Outages in which the bucket loses objects of the durable checkpoint that the drives have already dropped."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, wait_until
+from recovery import list_objects
+from slot_file import list_local_strips
+
+HALF_SIZE = 4 * MIB
+FAULTY_DRIVES = DRIVES[5:8]  # More than the parity, but each drive group keeps the 5 members that a takeover needs.
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster().start({"store.flush_age": "200ms", "log.device_size": "128MiB", "store.segment_width": 14})
+
+
+def lose_objects_in_outage(cluster, key_prefix):
+    """Leaves the object store stopped. Returns the volume's data, whose second half is older than the outage."""
+    cluster.create_volumes("ledger")
+    data = bytearray(os.urandom(2 * HALF_SIZE))
+    for offset in (HALF_SIZE, 0):  # In separate segments.
+        cluster.write_volume("ledger", bytes(data[offset:offset + HALF_SIZE]), offset)
+        strips_prefix = cluster.wait_until_flushed()["array_id"] + "/strips/"
+    cluster.kill_nodes(OBJECT_STORE)
+    durable_strips = {path.name.replace("+", "-") for path in list_objects(cluster, strips_prefix)}
+
+    def overwrite_and_check_collection():
+        data[:HALF_SIZE] = os.urandom(HALF_SIZE)
+        cluster.write_volume("ledger", bytes(data[:HALF_SIZE]))
+        return not durable_strips <= list_local_strips(cluster).keys()
+
+    wait_until(overwrite_and_check_collection, "the drives drop a strip of the durable checkpoint", interval=0.3)
+    for path in list_objects(cluster, strips_prefix + key_prefix):
+        path.unlink()
+    return bytes(data)
+
+
+def has_returned(cluster):
+    return any("returning to the durable checkpoint" in cluster.read_log(name) for name in CONTROLLERS)
+
+
+def test_silent_drives_do_not_discard_the_only_readable_checkpoint(cluster):
+    data = lose_objects_in_outage(cluster, "")
+    cluster.pause_nodes(*FAULTY_DRIVES)
+    cluster.start_node(OBJECT_STORE)
+    time.sleep(5)  # Over twice the timeout after which silent drives cause a return.
+    cluster.resume_nodes(*FAULTY_DRIVES)
+    assert cluster.read_volume("ledger", len(data)) == data
+    cluster.wait_until_healthy()
+    assert not has_returned(cluster)
+
+
+def test_wiped_disks_cause_a_return_although_the_bucket_lacks_the_objects_of_one_drive(cluster):
+    data = lose_objects_in_outage(cluster, "0000/")
+    directories = [cluster.get_node(name)["data_directory"] for name in FAULTY_DRIVES]
+    cluster.kill_nodes(*FAULTY_DRIVES)
+    for directory in directories:
+        shutil.rmtree(directory)
+    cluster.start()
+    assert cluster.read_volume("ledger", len(data)) == data
+    assert has_returned(cluster)
