@@ -18,6 +18,11 @@ constexpr size_t kBlockChunkSize = kBlockSize + kChunkTrailerSize;
 constexpr size_t kBlockPrefixSize = 16;  // Enough to tell a block from a chunk of the map.
 constexpr Duration kDriveReadLatency = 500us;
 constexpr Duration kDriveTimePerByte = 2ns;
+// BucketGuard adds one round trip to each request, and two to the upload of a root copy.
+constexpr Duration kSlowRoundTripTime = 200ms;
+// After these, RequestPolicy repeats a stalled request of a drive, and one of a controller.
+constexpr Duration kSlowHedgeDelay = 650ms;
+constexpr Duration kHungHedgeDelay = 1s;
 
 }  // namespace
 
@@ -28,8 +33,14 @@ PayloadFreeStorage::PayloadFreeStorage(SimulationRandom& random)
 
 PayloadFreeStorage::~PayloadFreeStorage() { close(file_); }
 
+Task<> PayloadFreeStorage::wait_for_slow_requests(size_t request_count, int round_trip_count, Duration hedge_delay) {
+    const bool has_stall = random_.generate_fraction() > std::pow(0.99, request_count * round_trip_count);
+    co_await sleep_for(round_trip_count * kSlowRoundTripTime + (has_stall ? hedge_delay : 0ns));
+}
+
 Task<> PayloadFreeStorage::wait_for_object_store(size_t size, size_t request_count) {
     constexpr Duration kTimePerByte = 10ns;
+    if (is_bucket_slow) co_await wait_for_slow_requests(request_count, 2, kSlowHedgeDelay);
     double slowest_jitter = 0;
     for (; request_count > 0; --request_count) {
         slowest_jitter = std::max(slowest_jitter, random_.generate_exponential(Duration(10ms).count()));
@@ -97,6 +108,12 @@ Task<Result<Buffer>> PayloadFreeStorage::read_strip(ShardAddress shard, StripRea
 
 Task<std::vector<SegmentId>> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<SegmentId> ids,
                                                                  int /*max_attempt_count*/) {
+    // FakeStoreLog has the reference latency for the root copy, and none for the three listings of the search for
+    // holds.
+    if (is_bucket_slow) {
+        co_await wait_for_slow_requests(1, 4, kHungHedgeDelay);
+        co_await wait_for_slow_requests(3, 2, kHungHedgeDelay);
+    }
     co_await wait_for_object_store(0, kDriveGroupSize);
     for (const SegmentId& id : ids) {
         const auto node = segments_.extract({shard.shard, id});

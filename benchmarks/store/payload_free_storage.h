@@ -28,7 +28,8 @@ public:
     uint64_t get_stored_bytes() const { return stored_bytes_; }  // Includes segments that are being written.
     uint64_t get_written_map_bytes() const { return file_size_; }
 
-    size_t size_scale = 1;  // A transfer takes as long as one of this many times its size.
+    size_t size_scale = 1;        // A transfer takes as long as one of this many times its size.
+    bool is_bucket_slow = false;  // A round trip takes 200 ms, and 1% of them stall.
 
 private:
     struct MapExtent {
@@ -45,6 +46,7 @@ private:
     std::map<uint32_t, MapExtent> store_map_extents(ByteSpan strip);
     std::optional<uint64_t> find_map_range(const Segment& segment, size_t strip_index, ByteRange range) const;
     Task<> wait_for_object_store(size_t size, size_t request_count);
+    Task<> wait_for_slow_requests(size_t request_count, int round_trip_count, Duration hedge_delay);
 
     SimulationRandom& random_;
     const Buffer block_;

@@ -24,12 +24,14 @@ struct Options {
     double overwrite_count = 4;
     size_t size_divisor = 1;
     size_t segment_width = kWideSegmentWidth;
+    bool is_bucket_slow = false;
 };
 
 class WriteAmplificationBenchmark {
 public:
     explicit WriteAmplificationBenchmark(const Options& options) : options_(options) {
         storage_.size_scale = options.size_divisor;
+        storage_.is_bucket_slow = options.is_bucket_slow;
         std::array<double, kShardCount> weights{};
         for (size_t index = 0; index < kVolumeCount; ++index) {
             weights[index % kShardCount] += std::pow(index + 1, kVolumeSizeExponent);
@@ -178,6 +180,7 @@ int main(int argc, char** argv) {
         ->check(CLI::PositiveNumber);
     app.add_option("--size-divisor", options.size_divisor, "Divides all sizes and the rate, for a shorter run")
         ->check(CLI::Range(1, 16));
+    app.add_flag("--slow-bucket", options.is_bucket_slow, "Requests take 200 ms, and 1% of them stall");
     CLI11_PARSE(app, argc, argv);
     vdarray::WriteAmplificationBenchmark(options).run_benchmark();
 }

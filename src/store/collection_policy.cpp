@@ -22,6 +22,11 @@ constexpr double kMaxBacklogReserveFraction = 0.13;  // Of the spare space.
 // With a large shard or a slow object store, the bytes flushed during a pass and its deletions decide.
 constexpr double kReserveBytesPerPassByte = 2;
 constexpr double kMaxReserveFraction = 0.28;  // Of the spare space.
+// PoolSpace counts the dead segments in the bucket as stored beyond this fraction of the capacity. With a slow bucket,
+// they get a further reserve. See journal/slow-bucket-reserve.md.
+constexpr double kUncountedDeletionFraction = 0.03;
+constexpr double kReserveBytesPerLateDeletionByte = 2;
+constexpr double kMaxTotalReserveFraction = 0.55;  // Of the spare space.
 
 // Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kOvercommitGain = 3;
@@ -98,7 +103,11 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
         std::min(share * reserve_factor * input.mean_pool_unflushed_bytes, kMaxBacklogReserveFraction * spare_bytes),
         kReserveBytesPerPassByte * input.bytes_flushed_during_pass + input.bytes_flushed_during_deletion);
     const double peak_fraction = share * kPeakBytesPerReclaimedByte * get_pass_garbage_fraction(share);
-    return (1 - peak_fraction) * spare_bytes - std::min(pipeline_bytes, kMaxReserveFraction * spare_bytes);
+    const double late_deletion_bytes =
+        std::max(0.0, input.bytes_flushed_during_deletion - share * kUncountedDeletionFraction * pool.capacity_bytes);
+    const double reserve_bytes = std::min(pipeline_bytes, kMaxReserveFraction * spare_bytes) +
+                                 kReserveBytesPerLateDeletionByte * late_deletion_bytes;
+    return (1 - peak_fraction) * spare_bytes - std::min(reserve_bytes, kMaxTotalReserveFraction * spare_bytes);
 }
 
 double get_pass_garbage_bytes(const CollectionInput& input, double share, double allowance) {

@@ -104,7 +104,9 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments) {
         steps.push_back(wait_until_checkpoint_is_copied());
         co_await await_all(std::move(steps));
         co_await delete_objects(std::move(segments));
-        last_duration_ = scope_.get_executor().get_time() - start_time;
+        // One stall of the bucket must not enlarge the reserve of collection much.
+        const Duration duration = scope_.get_executor().get_time() - start_time;
+        last_duration_ = last_duration_ == 0ns ? duration : std::min(duration, 2 * last_duration_);
     }
 }
 

@@ -46,5 +46,21 @@ TEST(SpacePolicy, ScarceSpaceDelaysPassesInsteadOfShrinkingThem) {
     EXPECT_FALSE(plan_collection(input).has_value());
 }
 
+TEST(SpacePolicy, ReserveHoldsWhatASlowBucketHasYetToDelete) {
+    const auto get_allowance = [](uint64_t bytes_flushed_during_deletion) {
+        CollectionInput input{
+            .shard = {.stored_bytes = 96 * kPercent, .live_bytes = 45 * kPercent, .upper_stored_bytes = 5 * kPercent},
+            .pool = make_pool(96 * kPercent, 0),
+            .segment_block_capacity = 1270,
+            .bytes_flushed_during_pass = 8 * kPercent,
+            .bytes_flushed_during_deletion = bytes_flushed_during_deletion};
+        input.pool.usage.live_bytes = input.shard.live_bytes;
+        return plan_collection(input).value().garbage_allowance;
+    };
+    EXPECT_EQ(get_allowance(2 * kPercent), get_allowance(0));
+    EXPECT_LT(get_allowance(9 * kPercent), get_allowance(0) - 6 * kPercent);
+    EXPECT_GT(get_allowance(1000 * kPercent), 15 * kPercent);
+}
+
 }  // namespace
 }  // namespace vdarray
