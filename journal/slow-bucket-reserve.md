@@ -34,3 +34,4 @@ The first model had one round trip per request, and kept up without any change. 
 
 `store-slow:12 --warm-up 6`, one run with the local checkpoint: p99 0.98 ms, 1.2 ms in the worst second, and disks at most 90% full. Unflushed
 bytes rose from 1.1 to 2.3 GiB.
+So the rate is not shown to be sustained. `store-slow:30` on a slower host was stopped after 85 s without a report, for an unknown reason.

@@ -173,6 +173,21 @@ TEST_F(RequestSchedulerTest, BackupPausesDuringASurgeOfCommitsAndThenResumes) {
     EXPECT_GT(backup.count_bytes(), kBytesPerSecond * 0.9);
 }
 
+TEST_F(RequestSchedulerTest, CheckpointYieldsOnASaturatedWorkerOnlyToSparseFlows) {
+    TaskScope scope(executor);
+    scope.spawn([](Executor& worker) -> Task<> {
+        for (;; worker.consume_cpu_time(500us)) co_await sleep_for(550us);
+    }(executor));
+    const Client& checkpoint = add_client({.length = 16 * kKiB, .queue_depth = 2048});
+    measure_one_second();
+    const uint64_t unrestricted_bytes = checkpoint.count_bytes();
+    EXPECT_GT(unrestricted_bytes, kBytesPerSecond / 4);
+    add_client({.volume = 1, .length = 16 * kKiB, .is_log = true});
+    measure_one_second();
+    EXPECT_LT(checkpoint.count_bytes(), unrestricted_bytes / 4);
+    EXPECT_GT(checkpoint.count_bytes(), 100 * checkpoint.length);
+}
+
 TEST_F(RequestSchedulerTest, LogThatIsBehindOutrunsManyCheckpoints) {
     for (VolumeId volume = 2; volume < 40; ++volume)
         add_client({.volume = volume, .length = 16 * kKiB, .queue_depth = 8});

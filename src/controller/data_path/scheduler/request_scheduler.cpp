@@ -234,10 +234,11 @@ uint64_t RequestScheduler::count_open_sparse_pieces() const {
 }
 
 bool RequestScheduler::select_backlogged_flow(Direction& direction, Instant now) const {
-    if (now >= direction.bulk_start_time + kMaxSurgePause || direction.window.is_overloaded() ||
-        !surges_.has_surge(count_open_sparse_pieces(), now)) {
-        return true;
-    }
+    if (now >= direction.bulk_start_time + kMaxSurgePause) return true;
+    // A paused checkpoint itself causes an overload of the window, which must not end the pause on a saturated worker.
+    const bool should_pause = direction.window.is_overloaded() ? surges_.is_saturated(now)
+                                                               : surges_.has_surge(count_open_sparse_pieces(), now);
+    if (!should_pause) return true;
     std::deque<Flow*>& flows = direction.backlogged.flows;
     const auto flow = std::ranges::find_if_not(flows, is_bulk_transfer);
     if (flow == flows.end()) return false;
@@ -409,6 +410,8 @@ void RequestScheduler::set_wake_time(Instant time) {
     if (timer_.is_pending() && wake_time_ <= time) return;
     wake_time_ = time;
     timer_.start(time, [this] {
+        const Instant now = executor_.get_time();
+        surges_.record_timer_delay(now - wake_time_, count_open_sparse_pieces(), now);
         reads_.sparse.step_piece_count = reads_.backlogged.step_piece_count = 0;
         mutations_.backlogged.step_piece_count = 0;
         dispatch_all_flows();

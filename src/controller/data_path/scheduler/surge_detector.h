@@ -17,8 +17,13 @@ public:
     void record_read_delay(Duration delay, Instant now) {
         if (delay > kMaxReadDelay) saturation_end_time_ = now + kSaturationDuration;
     }
+    // Requests wait in their sockets about as long as a timer is late. The latency of a piece does not include that.
+    void record_timer_delay(Duration delay, uint64_t open_count, Instant now) {
+        if (delay > kMaxTimerDelay && open_count > 0) saturation_end_time_ = now + kSaturationDuration;
+    }
+    bool is_saturated(Instant now) const { return now < saturation_end_time_; }
     bool has_surge(uint64_t open_count, Instant now) const {
-        return now < saturation_end_time_ ||
+        return is_saturated(now) ||
                static_cast<double>(open_count) > std::max(mean_open_count_ * kSurgePercent / 100, kMinSurgeCount);
     }
 
@@ -27,6 +32,7 @@ private:
     static constexpr double kMinSurgeCount = 8;
     static constexpr int kSampleCount = 8192;
     static constexpr Duration kMaxReadDelay = 2ms;
+    static constexpr Duration kMaxTimerDelay = 200us;  // See journal/bulk-on-saturated-workers.md.
     static constexpr Duration kSaturationDuration = 2ms;
 
     double mean_open_count_ = 0;
