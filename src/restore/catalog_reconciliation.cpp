@@ -1,5 +1,7 @@
 #include "restore/catalog_reconciliation.h"
 
+#include <fmt/format.h>
+
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "common/names.h"

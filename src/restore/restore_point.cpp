@@ -1,5 +1,7 @@
 #include "restore/restore_point.h"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
 #include "catalog/catalog_edits.h"

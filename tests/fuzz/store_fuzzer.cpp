@@ -7,7 +7,7 @@ namespace {
 
 constexpr VolumeId kVolume = 1;
 constexpr uint64_t kBlockCount = 16;
-constexpr StoreSettings kSettings{.strip_size = 16 * kKiB};
+const StoreSettings kSettings{.strip_size = 16 * kKiB};
 constexpr Epoch kWriterEpoch = Epoch::make(1, 0, 0);
 
 // Fails a read beyond the end of a strip, as the drives do. The fake takes that for a bug of its caller.
