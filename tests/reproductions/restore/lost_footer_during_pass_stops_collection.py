@@ -42,6 +42,7 @@ def detect_fault():
         "store.strip_size=256KiB",
         "store.collection_step_size=1MiB",
         "injection.object_latency=100ms",
+        "injection.upload_wait_controller_mask=3",  # With local checkpoints, hung uploads do not stop the pass.
     )
     array_id = array.get_status()["array_id"]
     array.create_volumes("ledger")
