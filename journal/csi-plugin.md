@@ -14,6 +14,11 @@ Orchestrators could not provision or attach volumes. The plugin is a Python clie
 
 - **Two plugin processes both attached a single-node volume.** The first version relied on `Base-Catalog-Version`, but grants to
   different hosts do not conflict. A change of the volume's labels conflicts with each, so an attachment now sets `csi/last-host` first.
+- **Staging formatted another volume.** If the volume was detached while the node waited for the array's answer, Linux gave its device name to
+  the next volume, and `mkfs` ran on that. Staging now keeps the device open, which reserves the name, and checks the WWID again.
+- **A snapshot and the deletion of its volume both succeeded**, in 6 of 60 races, because they do not conflict on the array. A creation now sets the
+  volume's label `csi/last-snapshot` before it replies. A lock in the plugin would not cover two processes.
+- A multi-node attachment joined a single-node one, because only the latter looked at other grants.
 - Cloning a volume never finished: its own temporary snapshot made the clone request outdated, in every attempt.
 - With 8,000 volumes, an attachment timed out after 25 s. The guess was the size of the list, and the plan a cache of names. The cause was
   Brotli, which `requests` offers and the admin port accepts: 17.5 s for the list, against 0.11 s uncompressed.

@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+import re
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -67,6 +68,12 @@ class ArraySession:
         code = StatusCode.ABORTED if reply["code"] == "already_applied" else StatusCode[reply["code"].upper()]
         raise CsiError(code, reply["error"])
 
+    def create_object(self, path: str, body: object) -> Any:
+        """Returns the new object, for a request whose reply is a list."""
+        if objects := self.send_request("POST", path, body):
+            return objects[0]
+        raise CsiError(StatusCode.ABORTED, f"the object that POST /v1/{path} created was deleted before the reply")
+
     def fetch_base_version(self) -> None:
         status = self.send_request("GET", "status", timeout=STATUS_TIMEOUT_SECONDS)
         if not status["has_catalog"]:
@@ -85,7 +92,12 @@ class ArraySession:
         raise CsiError(StatusCode.NOT_FOUND, f"no volume has the WWID {wwid!r}")
 
     def list_snapshots(self, volume: Volume | None = None) -> list[Snapshot]:
-        return list(self.send_request("GET", f"snapshots?volume={volume['name']}" if volume else "snapshots"))
+        try:
+            return list(self.send_request("GET", f"snapshots?volume={volume['name']}" if volume else "snapshots"))
+        except CsiError as error:
+            if error.code == StatusCode.NOT_FOUND:  # The volume was deleted or renamed after it was listed.
+                raise CsiError(StatusCode.ABORTED, str(error)) from error
+            raise
 
     def find_snapshot(self, volume: Volume, name: str) -> Snapshot | None:
         return next((snapshot for snapshot in self.list_snapshots(volume) if snapshot["snapshot"] == name), None)
@@ -117,12 +129,18 @@ class ArrayClient:
             time.sleep(random.uniform(0, retry_interval))
             retry_interval = min(2 * retry_interval, MAX_RETRY_INTERVAL_SECONDS)
 
+    def _read_token(self) -> str:
+        token = self._token_path.read_text("utf-8-sig", errors="replace").strip()
+        if not re.fullmatch(r"[ -~]+", token):  # The error of `requests` for an invalid header contains its value.
+            raise CsiError(StatusCode.UNAUTHENTICATED, f"{self._token_path} must contain one line of printable ASCII")
+        return token
+
     def _run_attempt(self, endpoint: str, operation: Callable[[ArraySession], Result]) -> Result:
         with requests.Session() as http_session:
             http_session.trust_env = False  # A proxy must not receive the token.
             http_session.verify = str(self._ca_path) if self._ca_path else True
             # Read for each attempt, so that a new token needs no restart.
-            http_session.headers["Authorization"] = f"Bearer {self._token_path.read_text('utf-8-sig').strip()}"
+            http_session.headers["Authorization"] = f"Bearer {self._read_token()}"
             # An idle connection would occupy one of the admin port's 8 threads.
             http_session.headers["Connection"] = "close"
             # The array needs 17 s to compress a list of 8,000 volumes with Brotli, and 0.1 s to send it as is.

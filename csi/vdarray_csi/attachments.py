@@ -13,7 +13,8 @@ from .naming import OWNER_LABELS, make_array_name
 # The node that uses a host. It detects machines that share an NQN, which a revocation could not fence separately.
 NODE_LABEL = "csi/node"
 # Grants to different hosts do not conflict on the array, but each conflicts with a change of the volume's labels. So an
-# exclusive attachment sets this label, restarts, and grants only if it reads its own value.
+# exclusive attachment sets this label, restarts, and grants only if it reads its own value. The label's host has an
+# exclusive attachment for as long as it has the grant, so a shared attachment first removes an outdated label.
 LAST_HOST_LABEL = "csi/last-host"
 
 
@@ -52,13 +53,18 @@ def attach_volume(session: ArraySession, request: messages.Attachment) -> dict[s
     name = volume["name"]
     hosts = session.list_hosts()
     host = register_node(session, hosts, request.node_id)
-    other_hosts = [other["name"] for other in hosts if name in other["volumes"] and other["name"] != host["name"]]
-    if request.volume_capability.access_mode.mode != messages.VolumeCapability.MULTI_NODE_MULTI_WRITER:
-        if other_hosts:
-            raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {name} is granted to {', '.join(other_hosts)}")
-        if volume["labels"].get(LAST_HOST_LABEL) != host["name"]:
-            session.send_request("PATCH", f"volumes/{name}/labels", {"labels": {LAST_HOST_LABEL: host["name"]}})
-            raise CsiError(StatusCode.ABORTED, f"another attachment of volume {name} is in progress")
+    granted_hosts = [other["name"] for other in hosts if name in other["volumes"]]
+    is_shared = request.volume_capability.access_mode.mode == messages.VolumeCapability.MULTI_NODE_MULTI_WRITER
+    last_host = volume["labels"].get(LAST_HOST_LABEL)
+    if is_shared and last_host in granted_hosts:
+        raise CsiError(StatusCode.ALREADY_EXISTS if last_host == host["name"] else StatusCode.FAILED_PRECONDITION,
+                       f"volume {name} is attached to {last_host} with a single-node access mode")
+    if not is_shared and (other_hosts := [other for other in granted_hosts if other != host["name"]]):
+        raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {name} is granted to {', '.join(other_hosts)}")
+    expected_host = None if is_shared else host["name"]
+    if last_host != expected_host:
+        session.send_request("PATCH", f"volumes/{name}/labels", {"labels": {LAST_HOST_LABEL: expected_host}})
+        raise CsiError(StatusCode.ABORTED, f"another attachment of volume {name} is in progress")
     session.send_request("POST", f"hosts/{host['name']}/grant", {"volumes": [name]})
     return {"paths": json.dumps([parse_connect_command(command) for command in host["connect_commands"]])}
 

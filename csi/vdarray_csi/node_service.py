@@ -11,7 +11,7 @@ from . import messages_pb2 as messages
 from .array_client import ArrayClient, ArraySession
 from .capabilities import FILE_SYSTEM_TYPES, check_capabilities
 from .errors import CsiError, require_fields
-from .nvme import BlockDevice, NvmeHost, find_device
+from .nvme import BlockDevice, NvmeHost, check_device, find_device, hold_device
 
 
 def is_volume_blank(session: ArraySession, wwid: str) -> bool:
@@ -71,24 +71,9 @@ class NodeService:
         check_capabilities([capability])
         self._nvme_host.connect_paths(json.loads(request.publish_context["paths"]))
         device = self._nvme_host.wait_for_device(request.volume_id)
-        if capability.HasField("block"):
-            return messages.Empty()
-        path = Path(request.staging_target_path)
-        is_read_only = is_read_only_capability(capability)
-        is_mounted = has_expected_mount(device, path, is_read_only)
-        mount = file_systems.find_mount(path) if is_mounted else None
-        actual_type = mount.file_system_type if mount else file_systems.probe_file_system(device.path)
-        actual_type = actual_type or self._format_blank_volume(request.volume_id, device, capability)
-        expected_types = [capability.mount.fs_type] if capability.mount.fs_type else FILE_SYSTEM_TYPES
-        if actual_type not in expected_types:
-            raise CsiError(StatusCode.ALREADY_EXISTS if is_mounted else StatusCode.FAILED_PRECONDITION,
-                           f"volume {request.volume_id} contains {actual_type}, not {' or '.join(expected_types)}")
-        if not is_mounted:
-            path.mkdir(parents=True, exist_ok=True)
-            options = [*capability.mount.mount_flags, "ro" if is_read_only else "rw"]
-            file_systems.mount_device(device.path, path, actual_type, options)
-        if not is_read_only:  # A clone can be larger than its source.
-            file_systems.grow_file_system(device.path, path, actual_type)
+        if capability.HasField("mount"):
+            with hold_device(device, request.volume_id):
+                self._stage_file_system(request, device)
         return messages.Empty()
 
     def NodeUnstageVolume(self, request: messages.VolumePath) -> messages.Empty:
@@ -153,6 +138,25 @@ class NodeService:
                         used=usage.f_files - usage.f_ffree)
         return reply
 
+    def _stage_file_system(self, request: messages.Staging, device: BlockDevice) -> None:
+        capability = request.volume_capability
+        path = Path(request.staging_target_path)
+        is_read_only = is_read_only_capability(capability)
+        is_mounted = has_expected_mount(device, path, is_read_only)
+        mount = file_systems.find_mount(path) if is_mounted else None
+        actual_type = mount.file_system_type if mount else file_systems.probe_file_system(device.path)
+        actual_type = actual_type or self._format_blank_volume(request.volume_id, device, capability)
+        expected_types = [capability.mount.fs_type] if capability.mount.fs_type else FILE_SYSTEM_TYPES
+        if actual_type not in expected_types:
+            raise CsiError(StatusCode.ALREADY_EXISTS if is_mounted else StatusCode.FAILED_PRECONDITION,
+                           f"volume {request.volume_id} contains {actual_type}, not {' or '.join(expected_types)}")
+        if not is_mounted:
+            path.mkdir(parents=True, exist_ok=True)
+            options = [*capability.mount.mount_flags, "ro" if is_read_only else "rw"]
+            file_systems.mount_device(device.path, path, actual_type, options)
+        if not is_read_only:  # A clone can be larger than its source.
+            file_systems.grow_file_system(device.path, path, actual_type)
+
     def _format_blank_volume(self, wwid: str, device: BlockDevice, capability: messages.VolumeCapability) -> str:
         """Returns the type of the new file system. Only the array's current answer permits formatting."""
         if is_read_only_capability(capability):
@@ -160,6 +164,7 @@ class NodeService:
         if not self._client.run_operation(lambda session: is_volume_blank(session, wwid)):
             raise CsiError(StatusCode.FAILED_PRECONDITION,
                            f"volume {wwid} has data, but {device.path} has no readable file system; not formatting it")
+        check_device(device, wwid)
         file_system_type = capability.mount.fs_type or FILE_SYSTEM_TYPES[0]
         file_systems.format_device(device.path, file_system_type)
         return file_system_type

@@ -7,6 +7,7 @@ import logging
 import re
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from grpc import StatusCode
@@ -45,6 +46,19 @@ def find_device(wwid: str, minimum_bytes: int = 1) -> BlockDevice | None:
                     and device.get_size_bytes() >= minimum_bytes and device.path.exists()):
                 return device
     return None
+
+
+def check_device(device: BlockDevice, wwid: str) -> None:
+    if find_device(wwid) != device:
+        raise CsiError(StatusCode.NOT_FOUND, f"volume {wwid} was detached from {device.path} during the call")
+
+
+@contextlib.contextmanager
+def hold_device(device: BlockDevice, wwid: str) -> Iterator[None]:
+    """Keeps the device open. After a revocation, the kernel would otherwise give its name to the next volume."""
+    with device.path.open("rb", buffering=0):
+        check_device(device, wwid)
+        yield
 
 
 class NvmeHost:

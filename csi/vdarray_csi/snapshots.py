@@ -10,6 +10,9 @@ from .naming import OWNER_LABELS, is_managed, make_array_name
 
 # Marks the temporary snapshot from which a volume is cloned.
 CLONE_LABEL = "csi/clone"
+# The array lets a volume's deletion pass a snapshot that was taken after the deletion's check, but not a change of the
+# volume's labels. So a creation succeeds only after it has set this label to the id of the listed snapshot.
+LAST_SNAPSHOT_LABEL = "csi/last-snapshot"
 
 
 def is_csi_snapshot(snapshot: Snapshot) -> bool:
@@ -32,7 +35,7 @@ def find_snapshot_by_id(session: ArraySession, snapshot_id: str) -> Snapshot | N
 
 def add_snapshot(session: ArraySession, volume: Volume, name: str, labels: dict[str, str]) -> Snapshot:
     body = {"name": name, "volumes": [volume["name"]], "labels": labels}
-    snapshot: Snapshot = session.send_request("POST", "snapshots", body)[0]
+    snapshot: Snapshot = session.create_object("snapshots", body)
     return snapshot
 
 
@@ -47,6 +50,9 @@ def create_snapshot(session: ArraySession, wwid: str, csi_name: str) -> messages
         snapshots = [add_snapshot(session, volume, name, OWNER_LABELS)]
     for snapshot in snapshots:
         if snapshot["volume"] == volume["name"] and is_csi_snapshot(snapshot):
+            labels = {LAST_SNAPSHOT_LABEL: str(snapshot["id"])}
+            if not labels.items() <= volume["labels"].items():
+                session.send_request("PATCH", f"volumes/{volume['name']}/labels", {"labels": labels})
             return describe_snapshot(snapshot, wwid)
     raise CsiError(StatusCode.ALREADY_EXISTS, f"snapshot {snapshots[0]['name']} has another source or owner")
 

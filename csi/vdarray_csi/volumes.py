@@ -1,18 +1,20 @@
 """Creation, expansion and deletion of volumes. A volume's CSI id is its WWID."""
 
 import json
+import re
 from collections.abc import Mapping
 
 from grpc import StatusCode
 
 from . import messages_pb2 as messages
-from .array_client import ArraySession, Snapshot, Volume
+from .array_client import RETRYABLE_CODES, ArraySession, Snapshot, Volume
 from .errors import CsiError
 from .naming import OWNER_LABELS, compute_digest, is_managed, make_array_name
 from .snapshots import CLONE_LABEL, add_snapshot, find_snapshot_by_id, is_csi_snapshot
 
 BLOCK_SIZE = 4096
 DEFAULT_SIZE_BYTES = 2**30
+MAX_SIZE_BYTES = 2**50
 LIMIT_PARAMETERS = ("iops_limit", "bandwidth_limit")
 KUBERNETES_PREFIX = "csi.storage.k8s.io/"
 # A creation takes several requests. These labels let a repetition recognize it and complete it.
@@ -23,8 +25,9 @@ SIZE_LABEL = "csi/initial-size"
 def check_parameters(parameters: Mapping[str, str]) -> None:
     for key, value in parameters.items():
         if key in LIMIT_PARAMETERS:
-            if not (value.isascii() and value.isdigit()):
-                raise CsiError(StatusCode.INVALID_ARGUMENT, f"parameter {key} is {value!r}, not an unsigned integer")
+            if not re.fullmatch(r"[0-9]{1,19}", value):  # The array needs a value below 2**64.
+                raise CsiError(StatusCode.INVALID_ARGUMENT,
+                               f"parameter {key} is {value!r:.64}, not an unsigned integer of at most 19 digits")
         elif key != "group" and not key.startswith(KUBERNETES_PREFIX):
             raise CsiError(StatusCode.INVALID_ARGUMENT,
                            f"parameter {key!r} is not one of group, {', '.join(LIMIT_PARAMETERS)}")
@@ -40,6 +43,8 @@ def select_size(capacity_range: messages.CapacityRange, minimum_bytes: int = 0) 
         size_bytes = max(min(DEFAULT_SIZE_BYTES, limit_bytes or DEFAULT_SIZE_BYTES) // BLOCK_SIZE, 1) * BLOCK_SIZE
     if 0 < limit_bytes < size_bytes:
         raise CsiError(StatusCode.OUT_OF_RANGE, f"the volume needs {size_bytes} bytes, over limit_bytes {limit_bytes}")
+    if size_bytes > MAX_SIZE_BYTES:
+        raise CsiError(StatusCode.OUT_OF_RANGE, f"the volume needs {size_bytes} bytes, over the maximum of 1 PiB")
     return size_bytes
 
 
@@ -75,6 +80,14 @@ def prepare_source_snapshot(session: ArraySession, request: messages.VolumeCreat
     return snapshot
 
 
+def delete_clone_snapshot(session: ArraySession, request: messages.VolumeCreation) -> None:
+    """Deletes the temporary snapshot of the request's source volume, if there is one."""
+    source = request.volume_content_source
+    source_volume = session.find_volume(source.volume.volume_id) if source.HasField("volume") else None
+    if source_volume and (snapshot := session.find_snapshot(source_volume, make_clone_snapshot_name(request))):
+        session.send_request("DELETE", f"snapshots/{snapshot['name']}")
+
+
 def add_volume(session: ArraySession, request: messages.VolumeCreation) -> Volume:
     name = make_array_name(request.name)
     snapshot = prepare_source_snapshot(session, request)
@@ -83,32 +96,39 @@ def add_volume(session: ArraySession, request: messages.VolumeCreation) -> Volum
     labels |= {key: value for key, value in request.parameters.items() if key.startswith(KUBERNETES_PREFIX + "pvc/")}
     volume: Volume
     if snapshot:
-        volume = session.send_request("POST", "clones", {"snapshot": snapshot["name"], "name": name, "labels": labels})
+        try:
+            volume = session.send_request("POST", "clones",
+                                          {"snapshot": snapshot["name"], "name": name, "labels": labels})
+        except CsiError as error:
+            if error.code not in RETRYABLE_CODES:  # The caller may never repeat the request.
+                delete_clone_snapshot(session, request)
+            raise
     else:
         group = {"group": request.parameters["group"]} if "group" in request.parameters else {}
         body = {"names": [name], "size_bytes": size_bytes, "labels": labels, **group}
-        volume = session.send_request("POST", "volumes", body)[0]
+        volume = session.create_object("volumes", body)
     return volume
 
 
 def create_volume(session: ArraySession, request: messages.VolumeCreation) -> messages.Volume:
-    name = make_array_name(request.name)
-    volume = next((volume for volume in session.list_volumes() if volume["name"] == name), None)
-    volume = volume or add_volume(session, request)
-    if volume["labels"].get(REQUEST_LABEL) != compute_request_digest(request):
+    name, digest = make_array_name(request.name), compute_request_digest(request)
+    volumes = session.list_volumes()
+    volume = (next((volume for volume in volumes if volume["name"] == name), None)
+              or next((volume for volume in volumes if volume["labels"].get(REQUEST_LABEL) == digest), None)  # Renamed.
+              or add_volume(session, request))
+    name = volume["name"]
+    if volume["labels"].get(REQUEST_LABEL) != digest:
         raise CsiError(StatusCode.ALREADY_EXISTS, f"volume {name} exists with another source, parameters or owner")
     size_bytes = max(volume["size_bytes"], int(volume["labels"][SIZE_LABEL]))
     if not request.capacity_range.required_bytes <= size_bytes <= (request.capacity_range.limit_bytes or size_bytes):
         raise CsiError(StatusCode.ALREADY_EXISTS, f"volume {name} has {size_bytes} bytes, outside capacity_range")
 
-    source = request.volume_content_source
-    source_volume = session.find_volume(source.volume.volume_id) if source.HasField("volume") else None
-    if source_volume and (snapshot := session.find_snapshot(source_volume, make_clone_snapshot_name(request))):
-        session.send_request("DELETE", f"snapshots/{snapshot['name']}")
+    delete_clone_snapshot(session, request)
     changes = {key: int(value) for key, value in request.parameters.items() if key in LIMIT_PARAMETERS}
     changes["size_bytes"] = size_bytes
     if changes := {key: value for key, value in changes.items() if volume.get(key) != value}:
         session.send_request("PATCH", f"volumes/{name}", changes)
+    source = request.volume_content_source
     return messages.Volume(volume_id=volume["wwid"], capacity_bytes=size_bytes,
                            content_source=source if source.WhichOneof("type") else None)
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -78,6 +79,8 @@ def test_names_that_the_array_refuses_stay_distinct(plugin):
     ({"volume_capabilities": [FILE_SYSTEM | {"mount": {"fs_type": "vfat"}}]}, "INVALID_ARGUMENT", "vfat"),
     ({"parameters": {"iops": "1"}}, "INVALID_ARGUMENT", "iops"),
     ({"parameters": {"iops_limit": "many"}}, "INVALID_ARGUMENT", "many"),
+    ({"parameters": {"iops_limit": str(2**64)}}, "INVALID_ARGUMENT", "iops_limit"),
+    ({"parameters": {"bandwidth_limit": "9" * 5000}}, "INVALID_ARGUMENT", "bandwidth_limit"),
     ({"capacity_range": {"required_bytes": 2 * MIB, "limit_bytes": MIB}}, "OUT_OF_RANGE", "limit_bytes"),
     ({"volume_content_source": {"volume": {"volume_id": "absent"}}}, "NOT_FOUND", "absent"),
     ({"volume_content_source": {"snapshot": {"snapshot_id": "absent"}}}, "NOT_FOUND", "absent"),
@@ -86,6 +89,24 @@ def test_an_invalid_request_creates_nothing(plugin, shared_cluster, fields, expe
     request = {"name": "invalid", "volume_capabilities": [FILE_SYSTEM]} | fields
     assert expected_text in plugin.expect_error(expected_code, "CreateVolume", **request)
     assert "invalid" not in shared_cluster.list_volumes()
+
+
+@pytest.mark.parametrize("name, fields, expected_code", [
+    ("oversized", {"capacity_range": {"required_bytes": 2**60}}, "OUT_OF_RANGE"),
+    ("long-label", {"parameters": {"csi.storage.k8s.io/pvc/name": "x" * 256}}, "INVALID_ARGUMENT"),
+])
+def test_a_refused_clone_leaves_no_volume_or_snapshot(plugin, shared_cluster, name, fields, expected_code):
+    source = {"volume": {"volume_id": plugin.create_volume(f"{name}-source")}}
+    plugin.expect_error(expected_code, "CreateVolume", name=name, volume_capabilities=[BLOCK],
+                        volume_content_source=source, **fields)
+    assert name not in shared_cluster.list_volumes()
+    assert shared_cluster.run_json("snapshot", "list", f"{name}-source") == []
+
+
+def test_a_repeated_creation_finds_a_renamed_volume(plugin, shared_cluster):
+    volume_id = plugin.create_volume("old-name")
+    shared_cluster.run_cli("volume", "rename", "old-name", "new-name")
+    assert plugin.create_volume("old-name") == volume_id
 
 
 def test_unmanaged_objects_are_neither_adopted_nor_deleted(plugin, shared_cluster):
@@ -126,6 +147,50 @@ def test_a_single_node_volume_is_granted_to_one_node(plugin, shared_cluster):
     assert list_granted_hosts(shared_cluster, "renamed") == ["node-1", "node-2"]
     plugin.call_twice("ControllerUnpublishVolume", volume_id=volume_id)
     assert list_granted_hosts(shared_cluster, "renamed") == []
+
+
+def test_a_shared_attachment_does_not_join_an_exclusive_one(plugin, shared_cluster):
+    volume_id = plugin.create_volume("mounted")
+    first, *others = ({"volume_id": volume_id, "node_id": make_node_id(f"node-{index}")} for index in (1, 2, 3))
+    plugin.call_method("ControllerPublishVolume", **first, volume_capability=FILE_SYSTEM)
+    plugin.expect_error("ALREADY_EXISTS", "ControllerPublishVolume", **first, volume_capability=SHARED_BLOCK)
+    plugin.expect_error("FAILED_PRECONDITION", "ControllerPublishVolume", **others[0], volume_capability=SHARED_BLOCK)
+    assert list_granted_hosts(shared_cluster, "mounted") == ["node-1"]
+    plugin.call_method("ControllerUnpublishVolume", **first)
+    for attachment in (first, *others):
+        plugin.call_twice("ControllerPublishVolume", **attachment, volume_capability=SHARED_BLOCK)
+    assert list_granted_hosts(shared_cluster, "mounted") == ["node-1", "node-2", "node-3"]
+
+
+def test_a_snapshot_and_the_deletion_of_its_volume_never_both_succeed(plugin):
+    with ThreadPoolExecutor() as executor:
+        for index in range(60):
+            volume_id = plugin.create_volume(f"raced-{index}")
+            creation = executor.submit(plugin.call_method, "CreateSnapshot", name=f"raced-{index}",
+                                       source_volume_id=volume_id)
+            time.sleep(index % 20 / 2000)  # Varies the step of the creation that the deletion overlaps.
+            deletion = executor.submit(plugin.call_method, "DeleteVolume", volume_id=volume_id)
+            codes = [error.code().name if (error := call.exception()) else "OK" for call in (creation, deletion)]
+            assert codes in (["OK", "FAILED_PRECONDITION"], ["NOT_FOUND", "OK"])
+
+
+def test_two_plugins_both_succeed_in_deleting_a_volume(plugin, program, shared_cluster):
+    with run_controller_plugin(program, shared_cluster) as other_plugin, ThreadPoolExecutor() as executor:
+        for index in range(60):
+            volume_id = plugin.create_volume("deleted-twice")
+            deletion = executor.submit(other_plugin.call_method, "DeleteVolume", volume_id=volume_id)
+            time.sleep(index % 20 / 2000)  # Varies the overlap of the calls.
+            plugin.call_method("DeleteVolume", volume_id=volume_id)
+            deletion.result()
+    assert "deleted-twice" not in shared_cluster.list_volumes()
+
+
+def test_an_error_does_not_contain_a_malformed_token(program, shared_cluster):
+    token_path = shared_cluster.scratch_directory / "two-lines.token"
+    token_path.write_text(f"{shared_cluster.get_token()}\nsecond line\n")
+    with run_controller_plugin(program, shared_cluster, "--token-file", token_path) as plugin:
+        message = plugin.expect_error("UNAUTHENTICATED", "ListVolumes")
+    assert str(token_path) in message and shared_cluster.get_token() not in message
 
 
 def test_two_plugins_never_both_attach_a_single_node_volume(plugin, program, shared_cluster):

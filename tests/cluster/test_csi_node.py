@@ -2,6 +2,7 @@
 
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -156,3 +157,22 @@ def test_a_path_is_connected_when_its_controller_returns(node, cluster):
     node.guest.run_command("echo payment >/tmp/target/file && sync /tmp/target/file")
     node.unstage_volume(volume_id, "/tmp/target")
     node.guest.assert_no_io_errors()
+
+
+def test_a_volume_that_reuses_the_device_name_is_not_formatted(node, cluster):
+    blank_id, written_id = (node.controller_plugin.create_volume(name) for name in ("blank", "written"))
+    expected_data = os.urandom(MIB)
+    cluster.write_volume("written", expected_data)
+    fields = node.attach_volume(blank_id, FILE_SYSTEM)
+    # The FIFO blocks the staging between the device lookup and the array's answer, as a controller failure can.
+    node.guest.run_command("mv /tmp/token /tmp/saved-token && mkfifo /tmp/token")
+    with ThreadPoolExecutor() as executor:
+        staging = executor.submit(node.plugin.call_method, "NodeStageVolume", **fields)
+        node.guest.run_command("exec 7>/tmp/token")
+        node.controller_plugin.call_method("ControllerUnpublishVolume", volume_id=blank_id, node_id=node.node_id)
+        node.guest.run_command(f"while grep -qs {blank_id} /sys/block/*/wwid; do sleep 0.1; done")
+        node.plugin.call_method("NodeStageVolume", **node.attach_volume(written_id, BLOCK))
+        node.guest.run_command("cat /tmp/saved-token >&7; mv /tmp/saved-token /tmp/token; exec 7>&-")
+        error = staging.exception()
+    assert cluster.read_volume("written", MIB) == expected_data
+    assert error.code() == grpc.StatusCode.NOT_FOUND, error.details()
