@@ -14,6 +14,10 @@ constexpr Duration kPartialBlockReadTimeout = 2s;
 constexpr uint64_t kMaxHeartbeatsPerFlush = 50;
 // Flushes commit in order, so one slow upload holds back the finished ones behind it.
 constexpr size_t kUncommittedFlushesPerRunningFlush = 4;
+// A small segment needs as many requests as a full one. While the bucket lacks this many flushes, further small ones
+// only delay them. See journal/small-flushes-under-a-rate-limit.md.
+constexpr size_t kBacklogFlushCount = 4;
+constexpr Duration kMinBacklogFlushAge = 3s;
 
 }  // namespace
 
@@ -85,13 +89,17 @@ Task<> Flusher::start_flushes() {
 }
 
 Instant Flusher::get_flush_deadline(const Memtable& memtable) const {
-    if (memtable.get_first_sequence() <= requested_sequence_) return memtable.get_creation_time();
+    const bool has_backlog = flushes_.size() + local_flushes_.size() >= kBacklogFlushCount;
+    const Duration min_age = has_backlog ? kMinBacklogFlushAge : 0ns;
+    // The log is trimmed in order, so a request gains nothing until the backlog is uploaded.
+    if (memtable.get_first_sequence() <= requested_sequence_) return memtable.get_creation_time() + min_age;
     // Other shards can push this one's limit below the size at which a memtable is full.
     if (flushes_.empty() && buffer_.is_near_limit()) return memtable.get_creation_time();
     const bool can_free_space =
         (is_pool_full_ && memtable.get_discarded_block_count() > 0) ||
         is_discard_significant(memtable.get_discarded_block_count(), manifest_.get_usage().stored_bytes);
-    return memtable.get_creation_time() + (can_free_space ? std::min(flush_age_, kDiscardFlushAge) : flush_age_);
+    const Duration age = can_free_space ? std::min(flush_age_, kDiscardFlushAge) : flush_age_;
+    return memtable.get_creation_time() + std::max(age, min_age);
 }
 
 Task<> Flusher::run_flush(Flush& flush) {
@@ -176,6 +184,8 @@ void Flusher::forget_durable_flushes() {
     while (!local_flushes_.empty() && local_flushes_.front().last_sequence <= manifest_.get_durable_sequence()) {
         local_bytes_ -= local_flushes_.front().size;
         local_flushes_.pop_front();
+        if (flushes_.size() + local_flushes_.size() + 1 == kBacklogFlushCount)
+            buffer_.get_change_condition().notify_all();
     }
 }
 
