@@ -1,6 +1,6 @@
 # Measurements of 0.6, and what the fixes of the data losses cost
 
-**Result.** Commit 05a75e8 achieves 10% more than 0.5 at the reference load, by the medians, but did not sustain 250,000 writes/s in any run
+**Result of the first measurement** ([later ones](#8-and-10-workers-on-0997e62c) follow). Commit 05a75e8 achieves 10% more than 0.5 at the reference load, by the medians, but did not sustain 250,000 writes/s in any run
 of 40 s. The conclusion from [runs of 15 s on another VM](per-write-costs.md), that the array holds that rate again, does not hold on this one.
 
 ## Restore points
@@ -33,7 +33,7 @@ reference load, or with a real bucket; the highest rate with a p99 under 1 ms; `
 
 ## Raw results
 
-In order of execution, by the method of [Performance](../docs/performance.md#method). [Benchmarking](../docs/benchmarking.md#scenarios) explains the columns.
+In order of execution, with `reference:40 peak:4` and `controller-killed:12 --warm-up 0`, in the set-up of [Performance](../docs/performance.md#method). [Benchmarking](../docs/benchmarking.md#scenarios) explains the columns.
 Each array verified 8,589,922,304 bytes. The bare acknowledgment path had a p99 of 1,039, 1,009 and 1,139 us.
 
 ```
@@ -86,3 +86,30 @@ Commit 7f25117 with temporary switches, alternated, in short runs (`fill-53:6`, 
 A short `fill-75` achieved 250, 217 and 224 thousand writes/s with the work on collection, not sustained, and 200, 188 and 195 without; write
 amplification was 2.9 to 3.0 against 3.2. In `database`, the work on bulk reads lowered the commits' p99 from 2.5, 2.6 and 2.4 s to 1.8, 2.0 and
 1.4 s, and did not raise the backup rate. The work on recovery was not measured by itself.
+
+## 8 and 10 workers, on 0997e62c
+
+`reference:20 peak:3 fill-75:12`, alternated on one 32-core VM that ran nothing else. Each run verified 20.7 GB. The two further workers take
+2 of the 8 background CPUs. They lower p99 in all six pairs, and raise the short peak by 3% to 9%, at which flush then falls behind.
+
+```
+workers scenario achieved p50 p99 p99.9 max second volume cpu wa trend stolen
+8  reference   250141 711 1855 5791 19988 8255 5279 91 1.16 -2 0.17
+8  peak-qd2048 357907 4543 21247 34047 65863 24575 44543 73 1.24 -16 0.52
+8  fill-75     250217 811 4479 11583 38123 8703 12543 101 1.77 2 0.25
+10 reference   250032 659 1255 5535 15811 5791 2495 100 1.17 2 0.07
+10 peak-qd2048 373743 4735 23679 32127 105150 26239 85503 76 1.25 135 0.04
+10 fill-75     249953 715 1687 12031 32960 12351 5727 108 1.78 3 0.03
+8  reference   249956 679 1719 4575 18822 4703 3807 91 1.16 1 0.03
+8  peak-qd2048 365411 4607 17407 28799 78154 21631 53247 72 1.24 6 0.07
+8  fill-75     249997 795 4543 8639 19961 6751 7519 100 1.77 2 0.07
+10 reference   249867 639 1095 2015 11098 1647 1287 99 1.16 1 0.05
+10 peak-qd2048 377833 4351 23423 29823 36182 24703 31743 76 1.23 360 0.17
+10 fill-75     249957 707 1695 3311 12606 2255 2319 109 1.78 38 0.08
+8  reference   249946 739 2079 5951 26391 7103 4959 92 1.16 0 0.15
+8  peak-qd2048 356018 4543 23039 35583 62096 26879 43263 74 1.24 -28 0.08
+8  fill-75     249741 711 2415 5183 10249 5087 5183 100 1.75 -3 0.05
+10 reference   250045 635 1759 9343 26997 11199 10047 100 1.16 2 0.01
+10 peak-qd2048 387938 3999 22783 31871 49607 24191 39935 73 1.26 301 0.02
+10 fill-75     250041 739 2015 3887 15355 3503 3039 108 1.79 5 0.06
+```
