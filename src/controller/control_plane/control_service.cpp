@@ -60,7 +60,8 @@ void ControlService::force_local_takeovers(const ForceTakeover& command) {
     const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
     if (command.mode != ForceMode::kAcceptDataLoss) return components_.restarts.skip_bucket_until(deadline);
     components_.catalog.start_timeline();
-    const ForcedTakeover force{deadline, command.may_drop_later_writes};
+    may_drop_later_writes_ = command.may_drop_later_writes;
+    const ForcedTakeover force{deadline, may_drop_later_writes_};
     components_.catalog_takeover.force_attempts(force);
     components_.restarts.force_until(deadline);
     if (command.accepts_copied_logs) components_.restarts.accept_copies_until(deadline);
@@ -126,9 +127,12 @@ void ControlService::receive_force_takeover(Channel& channel, const Message& mes
     const std::optional<ForceTakeover> command = channel.parse_body<ForceTakeover>(message);
     if (!command) return;
     if (command->mode != ForceMode::kReportEarlierLoss) return force_local_takeovers(*command);
-    // Any new deadline makes each takeover forget its last commit. This one forces nothing further.
-    const Instant deadline = std::max(runtime_.executor.get_time(), components_.restarts.get_force_deadline() + 1ns);
-    components_.workers.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers({deadline}); });
+    // Any new deadline makes each takeover forget its last commit. This one forces nothing further, and keeps the
+    // option of a command that is still in force.
+    const Instant now = runtime_.executor.get_time();
+    const Instant deadline = std::max(now, components_.restarts.get_force_deadline() + 1ns);
+    const ForcedTakeover force{deadline, may_drop_later_writes_ && deadline > now};
+    components_.workers.post_to_all([force](Worker& worker) { worker.get_shards().force_takeovers(force); });
 }
 
 void ControlService::receive_peer_state(Channel& channel, const Message& message) {

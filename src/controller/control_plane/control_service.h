@@ -77,7 +77,8 @@ private:
     std::function<void(Status)> on_fatal_error_;
     ControlComponents components_;
     FillRateMeter fill_rates_{runtime_.executor};
-    Instant reported_force_deadline_;  // Of the last forced takeover that the peer knows of.
+    Instant reported_force_deadline_;     // Of the last forced takeover that the peer knows of.
+    bool may_drop_later_writes_ = false;  // Of the last forced takeover.
     std::vector<ArrayId> running_source_ids_;
     EventExchange event_exchange_{components_.peer};
     Coordinator coordinator_;
