@@ -53,11 +53,20 @@ class LinuxGuest:
         """`timeout` is in seconds, and applies to booting and to each command."""
         self._timeout = timeout
         self._console_path = console_path
+        try:
+            self._boot(image)
+        except AssertionError:
+            # Under multithreaded emulation, Linux occasionally panics while it patches its own code during boot.
+            if "Fatal exception in interrupt" not in self.read_console():
+                raise
+            self._boot(image)
+
+    def _boot(self, image):
         self._shell, shell_socket = self._open_channel()
         self._monitor, monitor_socket = self._open_channel()
         with shell_socket, monitor_socket:
             self._process = subprocess.Popen(
-                make_qemu_arguments(image, console_path, shell_socket, monitor_socket),
+                make_qemu_arguments(image, self._console_path, shell_socket, monitor_socket),
                 pass_fds=[shell_socket.fileno(), monitor_socket.fileno()],
             )
         try:
