@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(vdarray VERSION 0.6.0 LANGUAGES CXX)
+project(vdarray VERSION 0.7.0 LANGUAGES CXX)
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
   message(FATAL_ERROR "g++ ${CMAKE_CXX_COMPILER_VERSION} miscompiles coroutines. Use clang++-19: cmake --preset release")

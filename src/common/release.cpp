@@ -6,7 +6,7 @@ namespace vdarray {
 namespace {
 
 // A release that changes a format raises this by one. See docs/formats/changes.md.
-constexpr FeatureVersion kMaxFeatureVersion = 1;
+constexpr FeatureVersion kMaxFeatureVersion = 2;
 constexpr FeatureVersion kMinFeatureVersion = std::max<FeatureVersion>(kMaxFeatureVersion - 1, kFirstFeatureVersion);
 
 }  // namespace

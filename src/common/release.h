@@ -12,6 +12,7 @@ namespace vdarray {
 using FeatureVersion = uint16_t;
 constexpr FeatureVersion kUnknownFeatureVersion = 0;
 constexpr FeatureVersion kFirstFeatureVersion = 1;
+constexpr FeatureVersion kSecondFeatureVersion = 2;
 
 struct Release {
     std::string version;  // Such as 0.6.0. Empty if unknown.
