@@ -33,11 +33,17 @@ PORT_BLOCK_SIZE = 100
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+def get_last_line(text):
+    """A failure's message starts with this line of a program's output, which has its error or exception."""
+    return text.strip().rpartition("\n")[2]
+
+
 def run_command(*arguments, check=True, timeout=120, **options):
     """Runs a program and returns its CompletedProcess. With check, a failure is reported with the output."""
     command = [str(argument) for argument in arguments]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
     assert not check or result.returncode == 0, (
+        f"{get_last_line(result.stderr or result.stdout)}\n"
         f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout[-4000:]}{result.stderr[-4000:]}"
     )
     return result
@@ -118,7 +124,8 @@ def create_scratch_directory():
 class Cluster:
     """One local array. Nodes are addressed by name, and controllers also by index where a client connects."""
 
-    def __init__(self, port_block_count=1):
+    def __init__(self, port_block_count=1, binary=BINARY):
+        self.binary = binary  # Runs the commands, and the nodes that they start.
         self.scratch_directory = create_scratch_directory()  # For a test's own files too.
         self.directory = self.scratch_directory / "array"
         self.config_path = self.directory / "vdarray.toml"
@@ -127,7 +134,7 @@ class Cluster:
         self._stopped_nodes = set()
 
     def run_cli(self, *arguments, **options):
-        return run_vdarray(*arguments, "--directory", self.directory, **options)
+        return run_vdarray(*arguments, "--directory", self.directory, **{"binary": self.binary} | options)
 
     def get_cli_error(self, *arguments):
         """Returns the error message of a command that must be refused."""
@@ -306,7 +313,9 @@ class Cluster:
     def check_no_node_crashed(self):
         for name, node in self.get_nodes().items():
             is_expected = name in self._stopped_nodes or node["pid"] == 0 or is_process_running(node["pid"])
-            assert is_expected, f"{name} exited unexpectedly:\n{self.read_log(name)[-4000:]}"
+            if not is_expected:
+                log = self.read_log(name)[-4000:]
+                raise AssertionError(f"{name} exited unexpectedly: {get_last_line(log)}\n{log}")
 
     def describe_state(self):
         """Returns the status and the end of each log, for a failure report."""

@@ -57,6 +57,7 @@ class LinuxGuest:
             self._boot(image)
         except AssertionError:
             # Under multithreaded emulation, Linux occasionally panics while it patches its own code during boot.
+            # The guest has run no command yet, so it has had no contact with an array.
             if "Fatal exception in interrupt" not in self.read_console():
                 raise
             self._boot(image)

@@ -16,20 +16,16 @@ from contents_check import check_contents
 from cut_check import check_cuts, find_cut_bounds, get_cuts, get_snapshot_operations
 from fault_check import check_faults
 from history_check import HistoryCheck
-from records import (COMMANDS_FILE, DRIVE_GROUPS, EVENTS_FILE, FAULTS_FILE, STEPS_FILE, VOLUMES_FILE, Command, Fault,
-                     Operation, Step, get_history_path, read_records)
+from records import (COMMANDS_FILE, EVENTS_FILE, FAULTS_FILE, STEPS_FILE, VOLUMES_FILE, Command, Fault, Operation, Step,
+                     get_history_path, read_records)
 
 MAX_EXAMPLE_COUNT = 3
-
-
-def get_group_index(volume):
-    return volume["shard"] // 2 % len(DRIVE_GROUPS)
 
 
 def check_volume(directory, faults, steps, volume):
     """Returns the FaultResult of volume with all its violations, and the CutBounds of its snapshots."""
     operations = read_records(get_history_path(directory, volume["name"]), Operation)
-    result = check_faults(operations, faults, get_group_index(volume))
+    result = check_faults(operations, faults, volume["log_drive_group"])
     history = HistoryCheck(operations + get_snapshot_operations(steps, volume["name"]))
     result.violations += history.find_violations()
     for violation in result.violations:
@@ -54,7 +50,7 @@ def print_summary(results, faults, steps, commands):
 
 
 def check_record(directory):
-    """Prints the summary and examples of each kind of violation, and returns the number of violations."""
+    """Prints the summary and examples of each kind of violation, and returns the violations."""
     volumes = json.loads((directory / VOLUMES_FILE).read_text())
     faults = read_records(directory / FAULTS_FILE, Fault)
     steps = read_records(directory / STEPS_FILE, Step)
@@ -72,10 +68,10 @@ def check_record(directory):
         examples = [violation.evidence for violation in violations if violation.kind == kind]
         print(f"VIOLATION {kind}: {len(examples)}", *examples[:MAX_EXAMPLE_COUNT], sep="\n  ")
     print(f"violations: {len(violations)}")
-    return len(violations)
+    return violations
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help=f"the output of record_workload.py, with a {FAULTS_FILE}")
-    sys.exit(int(check_record(parser.parse_args().directory) > 0))
+    sys.exit(int(bool(check_record(parser.parse_args().directory))))

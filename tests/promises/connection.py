@@ -2,6 +2,8 @@
 
 import asyncio
 
+HANDSHAKE_STEP_TIMEOUT = 2
+
 
 class RequestError(Exception):
     """The server answered with an error status that does not ask for a retry on another path."""
@@ -22,6 +24,15 @@ class Connection:
         self._replies = {}
         self._last_tag = 0
         self._delayed_sends = None
+        self._handshake_timeout = None
+
+    async def connect(self):
+        """Runs open(). Raises TimeoutError once the server has completed no request for HANDSHAKE_STEP_TIMEOUT."""
+        try:
+            async with asyncio.timeout(HANDSHAKE_STEP_TIMEOUT) as self._handshake_timeout:
+                await self.open()
+        finally:
+            self._handshake_timeout = None
 
     def delay_sends(self):
         """Holds all further output until deliver_sends, as a congested network would."""
@@ -74,6 +85,8 @@ class Connection:
 
     def _complete_request(self, tag, result=None, error=None):
         reply = self._replies.pop(tag)
+        if self._handshake_timeout and not self._handshake_timeout.expired():
+            self._handshake_timeout.reschedule(asyncio.get_running_loop().time() + HANDSHAKE_STEP_TIMEOUT)
         if reply.cancelled():
             return
         if error:

@@ -10,7 +10,6 @@ from admin_client import RETRY_INTERVAL, run_process
 from connection import RequestError
 from nbd_connection import NbdConnection
 from nvme_connection import NvmeConnection
-from recording_client import CONNECT_TIMEOUT
 from records import REGION_SIZE
 
 BACKUP_HOST = "promise-backup"
@@ -32,7 +31,7 @@ class ExportClient:
                       else NvmeConnection(address, self._subsystem_nqn, BACKUP_HOST_NQN, name))
         with contextlib.closing(connection):
             try:
-                await asyncio.wait_for(connection.open(), CONNECT_TIMEOUT)
+                await connection.connect()
             except (EOFError, RequestError) as error:
                 raise ConnectionError(f"{controller['name']} refused {name}: {error}") from error
             yield connection

@@ -82,12 +82,17 @@ def check_failure_budget(writes, faults, drive_group_index, result):
 def find_restart_waits(faults, group):
     """Returns the intervals in which group waits for nodes because too many of its drives have exited.
 
-    After 3 exits it needs the object store, and after 4 also all of its drives.
+    After 3 exits it needs the object store. After 4, or 3 and that of a controller, it also needs all of its drives.
     """
     exit_faults = [fault for fault in faults if fault.kind not in SILENT_KINDS]
+    three_exits = find_outages(exit_faults, group, 3)
+    with_controller = [(max(first[0], second[0]), min(first[1], second[1]))
+                       for first, second in itertools.product(three_exits, find_outages(exit_faults, CONTROLLERS, 1))
+                       if first[0] < second[1] and second[0] < first[1]]
     return [(max(exit_time, start_time), end_time)
-            for exit_count, nodes in ((3, [OBJECT_STORE]), (4, group))
-            for exit_time, return_time in find_outages(exit_faults, group, exit_count)
+            for exits, nodes in ((three_exits, [OBJECT_STORE]),
+                                 (find_outages(exit_faults, group, 4) + with_controller, group))
+            for exit_time, return_time in exits
             for start_time, end_time in find_outages(faults, nodes, 1)
             if start_time < return_time and exit_time < end_time]
 

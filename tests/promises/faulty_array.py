@@ -17,6 +17,13 @@ from records import CONTROLLERS, DEPOSED_KIND, DRIVE_GROUPS, OBJECT_STORE, Fault
 # Frequent flushes and small disks, so that faults also hit flushing and garbage collection.
 SETTINGS = ["store.flush_age=3s", "drive.data_capacity=512MiB"]
 RECOVERY_TIMEOUT = "120s"
+COMMAND_TIMEOUT = 180
+
+
+class CommandError(Exception):
+    def __init__(self, arguments, result):
+        super().__init__(f"{arguments} exited with {result.returncode}: {result.stderr}{result.stdout}")
+        self.exit_status = result.returncode
 
 
 def get_thread_states(pid):
@@ -29,26 +36,29 @@ def get_thread_states(pid):
 
 
 class FaultyArray:
-    def __init__(self, binary, directory, random_source):
+    def __init__(self, binary, directory, random_source, damage_random_source):
         self.directory = directory
         self.scenario = None  # The name under which faults are recorded.
         self.faults = []
         self.hold_interval = None  # The start and end times of the last `array hold`.
         self._binary = binary
         self._random = random_source
+        self._damage_random = damage_random_source
         self._active_faults = {}
         self._peer_view_counts = {}  # By paused controller: _count_peer_views at the start of its pause.
 
     def run_cli(self, *arguments, uses_config=False):
         selection = ["--config", self.directory / "vdarray.toml"] if uses_config else ["--directory", self.directory]
-        result = subprocess.run([self._binary, *arguments, *selection], capture_output=True, text=True)
+        result = subprocess.run([self._binary, *arguments, *selection], capture_output=True, text=True,
+                                timeout=COMMAND_TIMEOUT)
         if result.returncode != 0:
-            raise RuntimeError(f"{arguments} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+            raise CommandError(arguments, result)
         return result.stdout
 
     def start(self, base_port, settings):
         port_options = ["--base-port", str(base_port)] if base_port else []
         self.run_cli("cluster", "up", *port_options, *(f"--set={setting}" for setting in SETTINGS + settings))
+        self.wait_until_healthy()
 
     def stop(self):
         for fault in self._active_faults.values():
@@ -151,11 +161,11 @@ class FaultyArray:
         return self.directory.parent / f"{node['name']}.old-log"
 
     def _corrupt_file(self, path):
-        size = path.stat().st_size
+        size = path.stat().st_size  # Depends on timing, so the draws must not advance the scenarios' generator.
         with open(path, "r+b") as file:
             for _ in range(1 + size // 2**20 if size else 0):
-                file.seek(self._random.randrange(size))
-                file.write(self._random.randbytes(1))
+                file.seek(self._damage_random.randrange(size))
+                file.write(self._damage_random.randbytes(1))
 
     def _get_nodes(self):
         return {node["name"]: node for node in json.loads((self.directory / "cluster.json").read_text())["nodes"]}

@@ -14,9 +14,9 @@ HOLD_NAME = "promise-check"
 
 def renew_hold(array):
     if array.hold_interval:
-        repeat_command(array, "array", "release", HOLD_NAME, completion_text="no hold")
+        repeat_command(array, "array", "release", HOLD_NAME)
     start_time = get_time()
-    repeat_command(array, "array", "hold", HOLD_NAME, completion_text="already exists")
+    repeat_command(array, "array", "hold", HOLD_NAME)
     array.hold_interval = (start_time, get_time())
 
 
@@ -40,6 +40,8 @@ def record_restored_snapshots(array, record_directory):
              if step.kind == "read" and "@" in step.export]
     last_reads = {step.export: step for step in reads}
     array.restore_hold(HOLD_NAME)
+    for name in {volume["name"] for volume in json.loads(array.run_cli("volume", "list", "--deleted", "--json"))}:
+        array.run_cli("volume", "undelete", name)  # The hold was taken between a clone's deletion and its undeletion.
     names = {snapshot["name"] for snapshot in json.loads(array.run_cli("snapshot", "list", "--json"))} & set(last_reads)
     client = ExportClient(*get_targets(json.loads(array.run_cli("status", "--json"))))
     with open(record_directory / STEPS_FILE, "a") as file:

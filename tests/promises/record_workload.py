@@ -76,6 +76,7 @@ def get_targets(status):
 
 
 def record_volume(arguments, status, volume_index, volume, regions, idle_barrier, should_stop):
+    random.seed(f"volume {volume_index} {arguments.seed}")
     with open(get_history_path(arguments.output_directory, volume["name"]), "w") as file:
         workload = Workload(volume, regions, *get_targets(status), file)
         get_load = functools.partial(get_volume_load, arguments, volume_index)
@@ -83,6 +84,7 @@ def record_volume(arguments, status, volume_index, volume, regions, idle_barrier
 
 
 def record_snapshots(arguments, status, token, volumes, regions, should_stop):
+    random.seed(f"snapshots {arguments.seed}")
     with (open(arguments.output_directory / COMMANDS_FILE, "w", buffering=1) as commands_file,
           open(arguments.output_directory / STEPS_FILE, "w") as steps_file):
         admin = AdminClient(arguments.binary, arguments.array_selection, token, commands_file)
@@ -98,6 +100,7 @@ def parse_arguments():
     parser.add_argument("--duration", type=float, required=True, help="seconds")
     parser.add_argument("--rate", type=float, default=4000, help="requests per second, besides those of hot volumes")
     parser.add_argument("--volume-count", type=int, default=8)
+    parser.add_argument("--seed", type=int, default=random.randrange(2**32), help="selects the requests")
     parser.add_argument("--client-address", help="the IP address of this machine, for a remote array")
     arguments, array_selection = parser.parse_known_args()
     arguments.array_selection = array_selection
@@ -108,10 +111,13 @@ def main():
     arguments = parse_arguments()
     stop_time = multiprocessing.RawValue("d", get_time() + arguments.duration)
     signal.signal(signal.SIGTERM, lambda *_: setattr(stop_time, "value", 0))
+    random.seed(f"regions {arguments.seed}")
     volumes = create_volumes(arguments)
     regions = {volume["name"]: create_regions(volume) for volume in volumes}
     token = run_json(arguments, "token", "create", TOKEN_NAME, "--role", "administrator")["token"]
     status = run_json(arguments, "status")
+    for volume in volumes:
+        volume["log_drive_group"] = status["shards"][volume["shard"]]["log_drive_group"]
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     (arguments.output_directory / VOLUMES_FILE).write_text(json.dumps(volumes))
     idle_barrier = ProcessBarrier(len(volumes))

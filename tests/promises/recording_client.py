@@ -12,7 +12,6 @@ from records import Operation, get_time, write_record
 
 MAX_PENDING_COUNT = 24
 POLL_INTERVAL = 0.05
-CONNECT_TIMEOUT = 2
 LATE_REPLY_TIMEOUT = 20  # How long an abandoned connection stays open.
 MEAN_PATH_DURATION = 5  # Mean time between path changes that no failure causes.
 CLOSE_PROBABILITY = 0.5  # That such a change closes the old connection with requests in flight.
@@ -88,8 +87,7 @@ class RecordingClient:
         connection = self._create_connection(self.controller)
         self._open_connections.add(connection)
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT):
-                await connection.open()
+            await connection.connect()
         except (OSError, EOFError, RequestError) as error:
             if isinstance(error, RequestError):
                 logging.warning("%.3f: %s refused a connection: %s", get_time(), self.controller, error)

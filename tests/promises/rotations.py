@@ -3,8 +3,10 @@
 import secrets
 import time
 
+from faulty_array import CommandError
 from records import get_time
 
+ALREADY_APPLIED_STATUS = 3
 ROTATION_TIMEOUT = 180
 RETRY_INTERVAL = 0.2
 
@@ -16,14 +18,14 @@ def replace_file(path, text):
     temporary_path.replace(path)
 
 
-def repeat_command(array, *arguments, completion_text="already uses"):
-    """Repeats a command until it succeeds, or completion_text in its error shows that an earlier attempt did."""
+def repeat_command(array, *arguments):
+    """Repeats a command until it succeeds, or its exit status shows that an earlier attempt did."""
     end_time = get_time() + ROTATION_TIMEOUT
     while True:
         try:
             return array.run_cli(*arguments)
-        except RuntimeError as error:
-            if completion_text in str(error):
+        except CommandError as error:
+            if error.exit_status == ALREADY_APPLIED_STATUS:
                 return
             if get_time() > end_time:
                 raise

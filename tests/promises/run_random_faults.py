@@ -29,7 +29,7 @@ MAINTENANCE_ACTIONS = [rotate_key, renew_hold, rotate_secret, None]
 def record_workload(arguments, array, record_directory):
     workload = subprocess.Popen([sys.executable, Path(__file__).with_name("record_workload.py"), "--duration=inf",
                                  f"--binary={arguments.binary}", f"--rate={arguments.rate}",
-                                 f"--volume-count={arguments.volume_count}",
+                                 f"--volume-count={arguments.volume_count}", f"--seed={arguments.seed}",
                                  f"--output-directory={record_directory}", f"--directory={array.directory}"])
     try:
         while workload.poll() is None and not (record_directory / VOLUMES_FILE).exists():
@@ -61,10 +61,11 @@ def run_scenario(array, random_source, scenario, run_maintenance):
     array.wait_until_healthy()
 
 
-def run_scenarios(array, random_source, duration):
+def run_scenarios(array, random_source, duration, scenario_count):
     end_time = get_time() + duration
     scenarios = itertools.chain(SCENARIOS, iter(lambda: random_source.choice(SCENARIOS), None))
-    for index, scenario in enumerate(itertools.takewhile(lambda _: get_time() < end_time, scenarios)):
+    scenarios = itertools.takewhile(lambda _: get_time() < end_time, itertools.islice(scenarios, scenario_count))
+    for index, scenario in enumerate(scenarios):
         array.scenario = scenario.__name__
         print(f"{get_time():.3f} scenario {index + 1}: {array.scenario}", flush=True)
         run_scenario(array, random_source, scenario, MAINTENANCE_ACTIONS[index % len(MAINTENANCE_ACTIONS)])
@@ -77,9 +78,10 @@ def parse_arguments():
     parser.add_argument("--output-directory", type=Path, required=True,
                         help="a new directory for the array and the record; removed if the run passes")
     parser.add_argument("--duration", type=float, default=1800, help="seconds")
+    parser.add_argument("--scenario-count", type=int, help="ends the run after this many, before --duration")
     parser.add_argument("--rate", type=float, default=4000, help="requests per second, besides those of hot volumes")
     parser.add_argument("--volume-count", type=int, default=8)
-    parser.add_argument("--seed", type=int, default=random.randrange(2**32), help="selects the faults")
+    parser.add_argument("--seed", type=int, default=random.randrange(2**32), help="selects the faults and requests")
     parser.add_argument("--base-port", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `cluster up`")
     return parser.parse_args()
@@ -93,12 +95,14 @@ def main():
     record_directory = arguments.output_directory / "record"
     record_directory.mkdir()
     random_source = random.Random(arguments.seed)
-    array = FaultyArray(arguments.binary, arguments.output_directory / "array", random_source)
+    random.seed(f"maintenance {arguments.seed}")
+    array = FaultyArray(arguments.binary, arguments.output_directory / "array", random_source,
+                        random.Random(f"damage {arguments.seed}"))
     try:
         array.start(arguments.base_port, arguments.set)
         array.save_log_snapshots()
         with record_workload(arguments, array, record_directory):
-            run_scenarios(array, random_source, arguments.duration)
+            run_scenarios(array, random_source, arguments.duration, arguments.scenario_count)
         array.stop()
         plaintext_files = find_plaintext_files(array.directory)  # A restore wipes the drives.
         if array.hold_interval:
@@ -112,8 +116,11 @@ def main():
     for destination in ("worker", "controller"):
         print(f"shard moves to another {destination}: {array.count_shard_moves(destination)}")
     print(f"files with plaintext: {len(plaintext_files)}", *plaintext_files[:MAX_EXAMPLE_COUNT], sep="\n  ")
-    if check_record(record_directory) > 0 or plaintext_files:
-        return f"the record and the nodes' logs are in {arguments.output_directory}"
+    failures = [f"{violation.kind}: {violation.evidence}" for violation in check_record(record_directory)]
+    failures += [f"plaintext in {path}" for path in plaintext_files]
+    if failures:
+        print(f"the record and the nodes' logs are in {arguments.output_directory}")
+        return "VIOLATION " + " ".join(failures[0].split())
     shutil.rmtree(arguments.output_directory)
 
 

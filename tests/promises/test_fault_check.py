@@ -69,6 +69,20 @@ def test_last_drive_is_awaited_only_after_most_drives_have_exited(kind, drive_co
     assert get_violation_kinds(create_writes([*range(10), *range(resume_time, 60)]), faults) == expected_kinds
 
 
+@pytest.mark.parametrize("controller_fault_kind, drive_count, resume_time, expected_kinds", [
+    ("kill", 3, 49, set()),
+    ("kill", 3, 50, {"stall"}),
+    ("kill", 2, 40, {"stall"}),
+    ("pause", 3, 40, {"stall"}),
+])
+def test_last_drive_is_awaited_after_three_drives_and_a_controller_have_exited(controller_fault_kind, drive_count,
+                                                                               resume_time, expected_kinds):
+    faults = create_faults("kill", DRIVE_GROUPS[0][:drive_count])
+    faults += create_faults(controller_fault_kind, CONTROLLERS[:1])
+    faults[0].end_time = 39.5
+    assert get_violation_kinds(create_writes([*range(10), *range(resume_time, 60)]), faults) == expected_kinds
+
+
 @pytest.mark.parametrize("send_time, connect_time, expected_kinds", [
     (10, 0, {"acknowledgment by a deposed controller"}),
     (9.4, 0, set()),

@@ -35,7 +35,7 @@ def read_block(name, index, deadline):
 def find_wrong_blocks(expected_blocks, deadline):
     """Judges the first reply for each block. The read of a lost block waits for the command, and precedes the rest."""
     return [(name, index) for name, blocks in expected_blocks.items() for index, block in enumerate(blocks)
-            if read_block(name, index, deadline) != block]
+            if read_block(name, index, deadline) not in (block if isinstance(block, set) else {block})]
 
 
 def detect_bug(array, is_control):
@@ -45,7 +45,9 @@ def detect_bug(array, is_control):
     client = NbdClient(names[0], 0)
     blocks = [os.urandom(4096) for _ in range(6)]
     expected_blocks = {name: [bytes(4096)] for name in names}
-    if not is_reverted:
+    if is_reverted:  # A restore point can flush the first write despite flush_age, and it then survives.
+        expected_blocks[names[0]] = [{bytes(4096), blocks[0]}]
+    else:
         expected_blocks[names[0]] = blocks if is_control else [None, *blocks[1:]]
     for drive in DRIVES[7:12] if is_reverted else []:
         shutil.copy(array.directory / drive / "log", array.work_directory / drive)
