@@ -12,8 +12,9 @@ SPARE_SEED_COUNT ?= $$((($(SEED_COUNT) + 19) / 20))
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON = /usr/bin/python3
 VDARRAY = build/release/vdarray
-RELEASE_0_1_DIRECTORY = build/vdarray-0.1.0
-RELEASE_0_1_BINARY = $(if $(wildcard .git),$(RELEASE_0_1_DIRECTORY)/$(VDARRAY))
+RELEASE_COMMIT_0.1.0 = a5c42ec
+RELEASE_COMMIT_0.6.0 = b453c140
+RELEASE_BINARIES = $(if $(wildcard .git),$(foreach version,0.1.0 0.6.0,build/vdarray-$(version)/$(VDARRAY)))
 CXX_SOURCES = $(shell find src tests -name '*.h' -o -name '*.cpp')
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir
 PYTEST = $(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) --dist=loadscope --durations=20
@@ -54,23 +55,23 @@ test-release: test-packages
 	$(call build_preset,release,all)
 	$(CTEST) build/release
 
-test-arrays: test-packages next-release $(RELEASE_0_1_BINARY)
+test-arrays: test-packages next-release $(RELEASE_BINARIES)
 	$(PYTEST) tests/cluster tests/promises tests/reproductions $(PYTEST_ARGS)
 
-test-cluster: test-packages next-release
+test-cluster: test-packages next-release $(RELEASE_BINARIES)
 	$(PYTEST) $(PYTEST_ARGS)
 
-test-reproductions: test-packages build $(RELEASE_0_1_BINARY)
+test-reproductions: test-packages build $(RELEASE_BINARIES)
 	$(PYTEST) tests/reproductions $(PYTEST_ARGS)
 
 next-release: build
 	$(call build_preset,release,vdarray_next)
 
-# The upgrade tests start from release 0.1.0, which is built from the repository's history.
-$(RELEASE_0_1_DIRECTORY)/$(VDARRAY):
-	mkdir -p $(RELEASE_0_1_DIRECTORY)
-	git archive a5c42ec | tar --extract --directory $(RELEASE_0_1_DIRECTORY)
-	$(MAKE) --directory $(RELEASE_0_1_DIRECTORY) build
+# The upgrade tests start from earlier releases, which are built from the repository's history.
+build/vdarray-%/$(VDARRAY):
+	mkdir -p build/vdarray-$*
+	git archive $(RELEASE_COMMIT_$*) | tar --extract --directory build/vdarray-$*
+	$(MAKE) --directory build/vdarray-$* build
 
 ledger-test: test-packages build
 	$(PYTHON) -m pytest --capture=no tests/cluster/ledger_check.py

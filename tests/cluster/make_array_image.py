@@ -3,7 +3,8 @@
 
 The archive holds `array`, the directory of a local array with no secret but its key, and `expected`: `catalog.json`,
 and the start of each volume as the bucket has it (VOLUME.flushed) and as last acknowledged (VOLUME.acknowledged).
-From 0.2.0, the array has a hold, with the contents VOLUME.held.
+From 0.2.0, the array has a hold, with the contents VOLUME.held. From 0.6.0, it is encrypted, and has a snapshot of
+each volume with the contents VOLUME@SNAPSHOT, a clone, a host secret, and writes in a local checkpoint.
 """
 
 import contextlib
@@ -12,11 +13,15 @@ import random
 import time
 
 from harness import KIB, MIB, OBJECT_STORE, REPOSITORY, Cluster, run_command, run_vdarray
+from nvme_host import HOST_NQN
+from recovery import wait_until_restorable
+from test_outages import wait_for_local_checkpoint
 
 IMAGE_DIRECTORY = REPOSITORY / "tests/data"
 VOLUME_SIZES = {"ledger": "300GB", "archive": "16MiB"}
 CONTENT_LENGTH = MIB
 HOLD_NAME = "nightly"
+SNAPSHOT_NAME = "first"
 HOST_KEYS = ["name", "nqn", "addresses", "volumes"]
 SETTLING_SECONDS = 3  # Longer than the delays before an idle garbage collection and before a root copy.
 
@@ -64,27 +69,39 @@ def fill_array(cluster, expected_directory):
     cluster.run_cli("host", "add", "database", "--nqn", "nqn.2014-08.com.example:database", "--address", "192.0.2.1")
     cluster.run_cli("host", "grant", "database", "ledger")
     edit_volumes(cluster, contents, write_first_version, generator)
+    snapshots = [snapshot["name"] for snapshot in cluster.run_json("snapshot", "create", SNAPSHOT_NAME, "--all")]
+    for name, content in contents.items():
+        (expected_directory / f"{name}@{SNAPSHOT_NAME}").write_bytes(content)
+    cluster.run_cli("volume", "clone", f"ledger@{SNAPSHOT_NAME}", "clone")
+    contents["clone"] = contents["ledger"].copy()
+    edit_volumes(cluster, contents, modify_content, generator, 40 * KIB)
+    cluster.run_cli("host", "add", "verified", "--nqn", HOST_NQN)
+    cluster.run_cli("host", "grant", "verified", "archive")
+    host_secret = cluster.run_json("host", "add-secret", "verified")
     cluster.run_cli("array", "hold", HOLD_NAME)
     save_contents(expected_directory, contents, "held")
     edit_volumes(cluster, contents, modify_content, generator, 0)
     cluster.wait_until_flushed()
     time.sleep(SETTLING_SECONDS)
     edit_volumes(cluster, contents, write_data, 16 * KIB, generator.randbytes(512))
-    cluster.wait_until_flushed()
+    wait_until_restorable(cluster)
     save_contents(expected_directory, contents, "flushed")
     cluster.stop()
 
     array_id = cluster.start({"store.flush_age": "24h"}).wait_until_healthy()["array_id"]
     volumes = {name: {"size_bytes": volume["size_bytes"]} for name, volume in cluster.list_volumes().items()}
     hosts = [{key: host[key] for key in HOST_KEYS} for host in cluster.run_json("host", "list")]
-    catalog = {"array_id": array_id, "volumes": volumes, "hosts": hosts}
+    catalog = {"array_id": array_id, "volumes": volumes, "hosts": hosts, "snapshots": snapshots,
+               "host_secret": host_secret}
     (expected_directory / "catalog.json").write_text(json.dumps(catalog, indent=2))
+    cluster.pause_nodes(OBJECT_STORE)
     # Writes defer garbage collection, which would merge the last flushed run into the base run.
     for _ in range(SETTLING_SECONDS):
         edit_volumes(cluster, contents, write_data, 768 * KIB, generator.randbytes(512))
         time.sleep(1)
-    cluster.pause_nodes(OBJECT_STORE)  # A discard starts a flush.
-    edit_volumes(cluster, contents, modify_content, generator, 20 * KIB)
+    edit_volumes(cluster, contents, modify_content, generator, 20 * KIB)  # A discard starts a flush.
+    wait_for_local_checkpoint(cluster, 1)
+    edit_volumes(cluster, contents, write_data, 800 * KIB, generator.randbytes(5 * KIB))
     save_contents(expected_directory, contents, "acknowledged")
     cluster.stop()
 

@@ -8,10 +8,12 @@ import nbd
 import pytest
 
 from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, wait_until
+from log_identity import erase_log_identity
 from make_array_image import HOLD_NAME, IMAGE_DIRECTORY
 from make_damaged_image import LOST_OFFSET
 from recovery import get_restore_error, run_restore_command
 from slot_file import list_local_strips
+from test_host_authentication import connect_nvme
 
 IMAGE_PATHS = sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz"))
 
@@ -21,6 +23,8 @@ def image_cluster(request, make_cluster):
     """A stopped array, extracted from an image."""
     cluster = make_cluster(port_block_count=2)
     run_command("tar", "--extract", "--no-same-owner", "--file", request.param, cwd=cluster.scratch_directory)
+    for path in cluster.directory.glob("drive-*/log"):
+        erase_log_identity(path)  # The array would refuse the extracted logs as copies.
     return cluster
 
 
@@ -40,6 +44,12 @@ def verify_array(cluster, image_cluster, suffix):
         assert select_keys(host, expected_host) == expected_host
     volumes = cluster.list_volumes()
     assert volumes.keys() == catalog["volumes"].keys()
+    for name in catalog.get("snapshots", []):
+        content = (expected_directory / name).read_bytes()
+        assert cluster.read_volume(name, len(content)) == content, name
+    if secret := catalog.get("host_secret"):
+        with connect_nvme(cluster, secret) as association:
+            assert association.authenticated_queue_count == 2
     for name, expected_volume in catalog["volumes"].items():
         assert select_keys(volumes[name], expected_volume) == expected_volume
         content = (expected_directory / f"{name}.{suffix}").read_bytes()
@@ -143,20 +153,27 @@ def blank_cluster(image_cluster, make_cluster):
     for name in [OBJECT_STORE, *DRIVES]:
         shutil.rmtree(cluster.directory / name)
     shutil.copytree(image_cluster.directory / OBJECT_STORE, cluster.directory / OBJECT_STORE)
+    if image_cluster.key_path.exists():
+        shutil.copy(image_cluster.key_path, cluster.key_path)
     for name in [OBJECT_STORE, *DRIVES]:
         cluster.start_node(name)
     return cluster
 
 
+def restore_image(image_cluster, blank_cluster, *options):
+    has_restore_points = any((image_cluster.directory / OBJECT_STORE).glob("*+points+*"))
+    assert ("do not share an instant" in run_restore_command(blank_cluster, *options).stdout) != has_restore_points
+
+
 # A restore connects to the drive ports in the image's catalog, which can belong to another test.
 def test_image_is_restored_from_its_bucket(isolated_network, image_cluster, blank_cluster):
-    assert "do not share an instant" in run_restore_command(blank_cluster).stdout
+    restore_image(image_cluster, blank_cluster)
     verify_array(blank_cluster.start(), image_cluster, "flushed")
 
 
 @pytest.mark.parametrize("image_cluster", IMAGE_PATHS[1:], ids=lambda path: path.name, indirect=True)
 def test_image_is_restored_from_its_hold(isolated_network, image_cluster, blank_cluster):
-    assert "do not share an instant" in run_restore_command(blank_cluster, "--hold", HOLD_NAME).stdout
+    restore_image(image_cluster, blank_cluster, "--hold", HOLD_NAME)
     verify_array(blank_cluster.start(), image_cluster, "held")
 
 
