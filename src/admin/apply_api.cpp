@@ -237,6 +237,7 @@ Result<Json> apply_request(BlockingController& controller, const ApiRequest& req
         for (const PlannedChange& change : *plan) spdlog::info("apply by {}: {}", request.user, format_change(change));
     }
     if (should_prune) RETURN_IF_ERROR(enforce_removals(controller, *catalog, *plan));
+    RETURN_IF_ERROR(enforce_on_controllers(controller));
     return describe_plan(*plan, is_dry_run);
 }
 

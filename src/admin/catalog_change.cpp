@@ -1,5 +1,7 @@
 #include "admin/catalog_change.h"
 
+#include "common/error_code.h"
+
 namespace vdarray {
 
 Result<CatalogSnapshot> change_catalog(BlockingController& controller, const ApiRequest& request, CatalogUpdate update,
@@ -10,6 +12,17 @@ Result<CatalogSnapshot> change_catalog(BlockingController& controller, const Api
             RETURN_IF_ERROR(record_name_changes(edited, scope, base_version));
             return update(edited);
         });
+}
+
+Result<CatalogSnapshot> change_and_enforce_catalog(BlockingController& controller, const ApiRequest& request,
+                                                   CatalogUpdate update, std::optional<ChangeScope> scope) {
+    Result<CatalogSnapshot> catalog = change_catalog(controller, request, std::move(update), std::move(scope));
+    if (catalog.ok() || is_already_applied(catalog.status())) RETURN_IF_ERROR(enforce_on_controllers(controller));
+    return catalog;
+}
+
+Status enforce_on_controllers(BlockingController& controller) {
+    return controller.call([](ControllerNode& node) { return node.enforce_catalog_on_controllers(); });
 }
 
 Status check_base_version(BlockingController& controller, const ApiRequest& request) {

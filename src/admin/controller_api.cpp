@@ -102,7 +102,7 @@ public:
         RETURN_IF_ERROR(check_field_names(request.body, {"multi_conn"}));
         const auto update = [name = request.name, is_allowed = request.body.at("multi_conn").get<bool>()](
                                 Catalog& catalog) { return set_multi_conn(catalog, name, is_allowed); };
-        return describe_one_host(change_catalog(controller_, request, update), request.name);
+        return describe_one_host(change_and_enforce_catalog(controller_, request, update), request.name);
     }
 
     Result<Json> list_sessions(const ApiRequest& /*request*/) {

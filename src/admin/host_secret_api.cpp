@@ -54,7 +54,7 @@ Result<Json> handle_addition(BlockingController& controller, const ApiRequest& r
     SystemRandom random;
     EncryptionKey seed{};
     std::ranges::generate(seed, [&] { return random.generate_uint64(); });
-    const Result<CatalogSnapshot> catalog = change_catalog(
+    const Result<CatalogSnapshot> catalog = change_and_enforce_catalog(
         controller, request, [name = request.name, seed](Catalog& edited) { return add_secret(edited, name, seed); });
     RETURN_IF_ERROR(catalog.status());
     const Result<const Host*> host = get_host(**catalog, request.name);
@@ -79,7 +79,7 @@ Result<Json> handle_removal(BlockingController& controller, const ApiRequest& re
     if (!id) return make_error(StatusCode::kInvalidArgument, "give the id of the secret");
     const auto update = [name = request.name, id, may_disable = request.body.value("disable_authentication", false)](
                             Catalog& edited) { return remove_secret(edited, name, *id, may_disable); };
-    return make_empty_reply(change_catalog(controller, request, update).status());
+    return make_empty_reply(change_and_enforce_catalog(controller, request, update).status());
 }
 
 }  // namespace

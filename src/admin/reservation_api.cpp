@@ -84,7 +84,8 @@ Result<Json> clear_reservation(BlockingController& controller, const ApiRequest&
         clear_persistent_reservation(catalog, (*volume)->id);
         return {};
     };
-    return describe_enforced_reservation(controller, change_catalog(controller, request, update), request.name);
+    return describe_enforced_reservation(controller, change_and_enforce_catalog(controller, request, update),
+                                         request.name);
 }
 
 }  // namespace

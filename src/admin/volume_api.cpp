@@ -353,7 +353,8 @@ private:
         };
         catalog = change_catalog(controller_, request, update, make_snapshot_use_scope(volume_names, names));
         RETURN_IF_ERROR(catalog.status());
-        if (!wait_for_snapshot(controller_, *catalog, scope->volumes.front().id, *undo_name).ok()) {
+        if (!enforce_on_controllers(controller_).ok() ||
+            !wait_for_snapshot(controller_, *catalog, scope->volumes.front().id, *undo_name).ok()) {
             return make_error(StatusCode::kUnavailable,
                               "the rollback is committed, so do not repeat it; it completes, and snapshot {} appears, "
                               "once its shards accept writes; see `vdarray status`",
@@ -386,7 +387,7 @@ private:
     Result<Json> update_and_describe_volume(const ApiRequest& request, const std::string& name, ChangeScope scope,
                                             CatalogUpdate update) {
         const Result<CatalogSnapshot> catalog =
-            change_catalog(controller_, request, std::move(update), std::move(scope));
+            change_and_enforce_catalog(controller_, request, std::move(update), std::move(scope));
         RETURN_IF_ERROR(catalog.status());
         const Result<const Volume*> volume = get_volume(**catalog, name);
         RETURN_IF_ERROR(volume.status());

@@ -34,7 +34,7 @@ struct PeerState {
     ControllerCapabilities capabilities;
     bool is_draining = false;
     Epoch view;                    // The view that the sender leads or follows, or zero.
-    uint64_t catalog_version = 0;  // Every worker of the sender has this version or a later one.
+    uint64_t catalog_version = 0;  // Each worker and connection of the sender has this version or a later one.
 
     // These two are 0 until the sender has read the catalog, which can be after the handshake.
     ArrayId array_id = 0;

@@ -1,5 +1,4 @@
-// Waits until a revocation or deletion is in force. Shard owners enforce grants, so a controller that only forwards
-// requests need not answer.
+// Waits until a change of the catalog is in force. These give kUnavailable if that outlasts a takeover.
 #pragma once
 
 #include <set>
@@ -8,8 +7,12 @@
 
 namespace vdarray {
 
-// Sends IoOperation::kEnforceCatalog to each shard. Gives kUnavailable if one does not answer in time for a takeover.
+// Sends IoOperation::kEnforceCatalog to each shard. Owners enforce grants, deletions and reservations for the requests
+// of both controllers, so a controller that only forwards requests need not answer.
 Task<Status> wait_for_catalog_enforcement(const WorkerContext& context, std::set<ShardId> shards,
                                           uint64_t catalog_version);
+// For the changes that routers and client connections enforce. `application` is that of
+// Coordinator::wait_until_catalog_is_applied.
+Task<Status> wait_for_controller_enforcement(const WorkerContext& context, Task<> application);
 
 }  // namespace vdarray

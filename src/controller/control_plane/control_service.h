@@ -33,6 +33,9 @@ public:
     Task<ArrayStatus> get_status();
     const CatalogSnapshot& get_cached_catalog() const { return components_.catalog.get_snapshot(); }
     Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version);
+    Task<> wait_until_catalog_is_applied(uint64_t version) {
+        return coordinator_.wait_until_catalog_is_applied(version);
+    }
     auto is_volume_blank(Volume volume, uint64_t catalog_version) const {
         return components_.workers.is_volume_blank(std::move(volume), catalog_version);
     }

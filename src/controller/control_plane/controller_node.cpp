@@ -69,6 +69,10 @@ public:
     Task<Status> enforce_catalog(std::set<ShardId> shards) override {
         return wait_for_catalog_enforcement(context_, std::move(shards), get_cached_catalog()->version);
     }
+    Task<Status> enforce_catalog_on_controllers() override {
+        return wait_for_controller_enforcement(context_,
+                                               service_->wait_until_catalog_is_applied(get_cached_catalog()->version));
+    }
     Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version) override {
         return service_->wait_for_newer_catalog(version);
     }

@@ -47,6 +47,8 @@ public:
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
     // Succeeds once no request that the cached catalog forbids can read or change a volume of `shards`.
     virtual Task<Status> enforce_catalog(std::set<ShardId> shards) = 0;
+    // Succeeds once every owner and every client connection, on both controllers, follows the cached catalog.
+    virtual Task<Status> enforce_catalog_on_controllers() = 0;
     // Returns the cached catalog once its version exceeds `version`, or after array.heartbeat_interval.
     virtual Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version) = 0;
     // Asks the owner of `shard`. Omits the snapshots without exclusive bytes.

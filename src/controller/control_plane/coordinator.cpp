@@ -334,9 +334,25 @@ Task<> Coordinator::announce_catalog_versions() {
             co_await components_.catalog.get_changed().wait();
         }
         const uint64_t version = components_.catalog.get_snapshot()->version;
-        co_await components_.workers.synchronize();
+        co_await components_.workers.run_on_all([](Worker& worker) {
+            worker.flush_frontend_notification();
+            return Unit{};
+        });
         change_state([version](PeerState& state) { state.catalog_version = version; });
     }
+}
+
+// A peer outside the leader's view sends no reply (data_path/view_gate.h), and closes its clients before it joins. A
+// peer announces that it has joined before it accepts a client.
+bool Coordinator::is_catalog_applied(uint64_t version) const {
+    if (state_.view == Epoch{} || pending_change_ != RoleChange::kNone || state_.catalog_version < version)
+        return false;
+    const bool is_peer_in_view = peer_state_ && peer_state_->view == state_.view;
+    return is_peer_in_view ? peer_state_->catalog_version >= version : state_.is_leader();
+}
+
+Task<> Coordinator::wait_until_catalog_is_applied(uint64_t version) {
+    while (!is_catalog_applied(version)) co_await states_changed_.wait();
 }
 
 Task<> Coordinator::run_health_checks() {
@@ -413,6 +429,7 @@ void Coordinator::set_peer_state(std::optional<PeerState> state) {
     peer_state_ = std::move(state);
     update_leadership();
     changed_.notify_all();
+    states_changed_.notify_all();
 }
 
 void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
@@ -423,6 +440,7 @@ void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
     components_.peer.send(state_);
     components_.drives.set_presence(state_.fitness, state_.capabilities, state_.is_active());
     update_leadership();
+    states_changed_.notify_all();
 }
 
 void Coordinator::update_leadership() {

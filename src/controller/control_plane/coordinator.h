@@ -29,6 +29,8 @@ public:
     void set_peer_state(std::optional<PeerState> state);
     void record_catalog(const Catalog& catalog);
     Status set_draining(bool is_draining);
+    // Returns once every client connection that can still get a reply, on either controller, has applied `version`.
+    Task<> wait_until_catalog_is_applied(uint64_t version);
 
     const PeerState& get_state() const { return state_; }
     const Epoch& get_view() const { return view_; }
@@ -60,6 +62,7 @@ private:
     void enter_standby();
     Task<> open_ports();
     Task<> announce_catalog_versions();
+    bool is_catalog_applied(uint64_t version) const;
 
     Task<> run_health_checks();
     void stop_if_logs_are_stale();
@@ -85,6 +88,7 @@ private:
     ShardOutage catalog_outage_;
     std::string stale_log_problem_;  // Once it is set, this process stays in standby.
     Condition changed_;
+    Condition states_changed_;  // Of `state_` or `peer_state_`.
 
     FailoverMonitor failover_;
     std::optional<Leadership> leadership_;

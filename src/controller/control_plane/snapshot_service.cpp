@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kPauseTimeout = 10ms;
+constexpr Duration kEnforcementTimeout = 2s;  // The snapshots of other shards wait meanwhile.
 // After this many failures the pause timeout doubles with each one, so that an overloaded array gets its snapshot too.
 constexpr int kShortPauseAttemptCount = 4;
 constexpr int kMaxPauseDoublingCount = 4;
@@ -131,6 +132,11 @@ private:
         }
         if (snapshot.generation < first_unused_generation_) co_return BarrierResult{BarrierOutcome::kRetry};
         if (has_round_failed_) co_return std::nullopt;
+        // After its marker, an owner that lacks the rollback would admit writes that neither branch keeps.
+        if (snapshot.state == SnapshotState::kPendingUndo) {
+            Task<> enforcement = workers_.enforce_catalog({shards.begin(), shards.end()}, catalog.version);
+            if (!co_await await_with_timeout(std::move(enforcement), kEnforcementTimeout)) co_return std::nullopt;
+        }
         first_unused_generation_ = snapshot.generation + 1;
         const uint64_t time_ms = executor_.get_unix_time_ms();
         const int doubling_count =

@@ -163,7 +163,10 @@ void ShardOwner::apply_catalog() {
 
 bool ShardOwner::needs_later_catalog(const IoRequest& request) const {
     const VersionTree& tree = get_version_tree();
-    return !tree.can_resolve_dataset(request.dataset) || !tree.can_resolve_dataset(request.base_dataset);
+    if (!tree.can_resolve_dataset(request.dataset) || !tree.can_resolve_dataset(request.base_dataset)) return true;
+    // The request's catalog can have an undeletion.
+    return request.catalog_version > catalog_->version && request.dataset.is_head() &&
+           request.volume < catalog_->next_volume_id && catalog_->find_volume(request.volume) == nullptr;
 }
 
 bool ShardOwner::must_defer_mutation(const Piece& piece) const {

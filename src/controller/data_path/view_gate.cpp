@@ -27,9 +27,10 @@ Callback<IoResult> ViewGate::guard_reply(Callback<IoResult> on_complete) {
     if (!is_rule_enabled(Rule::kConfirmViewBeforeReply)) return on_complete;
     return [this, round = request_round(), arrival_time = executor_.get_time(),
             on_complete = std::move(on_complete)](IoResult result) mutable {
-        if (result.status != IoStatus::kOk) return on_complete(std::move(result));
+        // A cancellation says nothing about the volume, and makes a multipath host try its other path.
+        if (result.status == IoStatus::kCancelled) return on_complete(std::move(result));
         const Duration latency = executor_.get_time() - arrival_time;
-        update_check_interval(latency);
+        if (result.status == IoStatus::kOk) update_check_interval(latency);
         // The view can have ended while the request waited, or while this process was paused.
         if (latency > get_max_unchecked_delay()) round = request_round();
         if (round <= confirmed_round_) return on_complete(std::move(result));

@@ -1,5 +1,5 @@
-// Holds each successful reply to a client until the catalog's drives have confirmed the view, in answer to a message
-// sent after the request arrived.
+// Holds each reply to a client until the catalog's drives have confirmed the view, in answer to a message sent after
+// the request arrived. That includes refusals, which a deposed controller would base on an outdated catalog.
 //
 // A shard's epoch is fenced only on its own drive group, which a new leader may not reach. Every new view is fenced on
 // the catalog's drive group.

@@ -80,17 +80,23 @@ void Worker::broadcast_locality(ShardId shard, bool is_local) {
     for (Worker* worker : context_.workers) {
         worker->runtime_.executor.post([worker, shard, is_local] {
             worker->local_shards_[shard] = is_local;
-            worker->notify_frontends();
+            worker->schedule_frontend_notification();
         });
     }
 }
 
 // Shards move in bursts, which hosts should see as one change.
+void Worker::schedule_frontend_notification() {
+    if (!topology_timer_.is_pending()) topology_timer_.start(1ms, [this] { notify_frontends(); });
+}
+
+void Worker::flush_frontend_notification() {
+    if (topology_timer_.is_pending()) notify_frontends();
+}
+
 void Worker::notify_frontends() {
-    if (topology_timer_.is_pending()) return;
-    topology_timer_.start(1ms, [this] {
-        for (Frontend* frontend : context_.frontends) frontend->on_topology_change(index_);
-    });
+    topology_timer_.cancel();
+    for (Frontend* frontend : context_.frontends) frontend->on_topology_change(index_);
 }
 
 Status Worker::open_ports() {
@@ -111,7 +117,7 @@ void Worker::set_catalog(CatalogSnapshot catalog) {
     catalog_ = std::move(catalog);
     routers_.set_volume_limits(*catalog_);
     shards_.visit_owners([](ShardId, ShardOwner& owner) { owner.apply_catalog(); });
-    notify_frontends();
+    schedule_frontend_notification();
 }
 
 Task<Result<CatalogSnapshot>> Worker::cache_catalog(Task<Result<CatalogSnapshot>> source) {

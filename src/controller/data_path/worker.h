@@ -49,6 +49,8 @@ public:
     // Closes all client connections and all shards, and discards every request.
     void reset();
     void set_catalog(CatalogSnapshot catalog);
+    // Makes the client connections apply the cached catalog now, if they have yet to.
+    void flush_frontend_notification();
     // Must precede the first request.
     void set_view(Epoch view);
     Epoch get_view() const override { return view_; }
@@ -69,6 +71,7 @@ private:
     void send_piece(Piece piece) override { transport_.send_piece(std::move(piece)); }
 
     void broadcast_locality(ShardId shard, bool is_local);
+    void schedule_frontend_notification();
     void notify_frontends();
     Task<bool> confirm_view() override;
     Task<Result<CatalogSnapshot>> cache_catalog(Task<Result<CatalogSnapshot>> source);
