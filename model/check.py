@@ -43,7 +43,7 @@ class Search:
 
 COMMIT_RULES = (
     "DurableOnWriteQuorum", "CommitOnFenceQuorum", "CountOnlyLaterBatches", "IgnoreResentRecords", "IgnoreRefusals",
-    "ForgetReplacedMember",
+    "ForgetReplacedMember", "IgnoreRepliesOfFormerMembers",
 )
 
 # The bounds of each search without a rule lie within those of a search with every rule, in one of the lists.

@@ -20,11 +20,12 @@
 #define IS_LATER 4       /* The request was sent after the record arrived. */
 #define IS_EXECUTED 8
 #define IS_REFUSED 16    /* The log is full, or an epoch is rejected. */
-#define MESSAGE_MASK 31
+#define MESSAGE_MASK (31 | IS_FOR_FORMER_MEMBER)
 #define HAS_FAILED 32    /* The log device completes no write. The drive can still answer. */
 #define HAS_RECORD 64
 #define IS_HOLDER 128    /* These two are what the owner knows. */
 #define IS_WORKING 256
+#define IS_FOR_FORMER_MEMBER 512  /* The request in flight. Part of MESSAGE_MASK. */
 
 #define HAS(flags) ((state & (flags)) != 0)
 #define REQUEST (state & REQUEST_MASK)
@@ -38,7 +39,7 @@ bool has_arrived, is_beyond_budget;
 byte request_count, restart_count;
 
 hidden byte slot_index, other_index, slot_count;
-hidden short swapped_state;
+hidden short swapped_state, late_reply;
 
 inline count_slots(flag) {
     slot_count = 0;
@@ -70,6 +71,9 @@ inline set_flags(flags) {
 
 inline receive_reply() {
     if
+#if !WITHOUT_IgnoreRepliesOfFormerMembers
+    :: HAS(IS_FOR_FORMER_MEMBER)
+#endif
 #if !WITHOUT_IgnoreRefusals
     :: HAS(IS_REFUSED)
 #endif
@@ -99,13 +103,14 @@ end:
     :: d_step { REQUEST != NO_REQUEST -> state = state & ~MESSAGE_MASK; end_step() }
     /* A later failure only prevents steps, which need never happen anyway. */
     :: d_step { !has_arrived -> set_flags(HAS_FAILED) }
-    /* A new member with an empty log takes the slot. */
+    /* A new member with an empty log takes the slot. A reply of the former one can still arrive. */
     :: d_step { restart_count < MAX_RESTARTS ->
                 restart_count++;
+                late_reply = (HAS(IS_EXECUTED) -> (state & MESSAGE_MASK) | IS_FOR_FORMER_MEMBER : 0);
 #if WITHOUT_ForgetReplacedMember
-                state = state & (HAS_FAILED | IS_HOLDER | IS_WORKING);
+                state = (state & (HAS_FAILED | IS_HOLDER | IS_WORKING)) | late_reply;
 #else
-                state = state & HAS_FAILED;
+                state = (state & HAS_FAILED) | late_reply;
 #endif
                 end_step() }
     od

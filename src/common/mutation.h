@@ -10,6 +10,7 @@ enum class Rule {
     kCommitInOrder,
     kRecordAssignedByRoot,
     kOnlyMembersVote,
+    kIgnoreRepliesOfFormerMembers,
     kRootCommittedOnQuorum,
     kFlushBeforeReplacingMember,
     kStallBeyondFailureBudget,

@@ -369,6 +369,8 @@ void AppendBatcher::complete_request(size_t slot, const Request& request, bool i
         // The message can also have carried a lower epoch of this shard, from another worker.
         if (rejection != rejections.end() && run.owner.epoch < rejection->epoch) {
             queue->on_rejection(*rejection);
+        } else if (!queue->is_batch_for_current_member(slot, request.batch_number)) {
+            continue;
         } else if (run.count > 0) {
             queue->on_append_result(slot, run.first, run.count, is_successful);
         } else if (is_successful && !request.is_probe) {

@@ -33,6 +33,8 @@ public:
     bool is_behind_schedule() const;
     SlotMask get_slow_slots() const { return slow_drives_.get_slow_slots(); }
     uint64_t get_next_batch_number() const { return batch_number_ + 1; }
+    // Later requests then go into a new batch. Not for RecordQueue::plan_batch.
+    void seal_batch();
     // If true, every message of that batch is sent after this call.
     bool is_batch_open(uint64_t batch_number) const {
         return batch_number == batch_number_ && batch_ && !batch_->lock.is_sealed();
@@ -101,7 +103,6 @@ private:
     void start_batch();
     void choose_schedule();
     void submit_batch();
-    void seal_batch();
     std::optional<size_t> find_size_limit() const;
     Duration get_silence(const Target& target) const;
     void rank_slots();

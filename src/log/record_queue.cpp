@@ -40,6 +40,8 @@ Future<> RecordQueue::confirm_epoch() {
 
 void RecordQueue::set_member(size_t slot, Member member) {
     members_[slot] = member;
+    batcher_.seal_batch();
+    first_batch_numbers_[slot] = batcher_.get_next_batch_number();
     confirmed_rounds_[slot] = written_batch_numbers_[slot] = 0;
     for (PendingRecord& pending : records_) {
         pending.sent_slots &= ~get_slot_bit(slot);
@@ -147,6 +149,10 @@ void RecordQueue::plan_full_log_check() {
 // Returns when the oldest waiter's check was last sent.
 Instant RecordQueue::get_epoch_check_time() const { return std::max(epoch_waiters_.front().send_time, repeat_time_); }
 
+bool RecordQueue::is_batch_for_current_member(size_t slot, uint64_t batch_number) const {
+    return batch_number >= first_batch_numbers_[slot] || !is_rule_enabled(Rule::kIgnoreRepliesOfFormerMembers);
+}
+
 void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored) {
     for (Sequence sequence = std::max(first_sequence, commit_sequence_ + 1); sequence < first_sequence + count;
          ++sequence) {
@@ -205,7 +211,7 @@ void RecordQueue::on_epoch_confirmed(size_t slot, uint64_t round) {
 }
 
 void RecordQueue::on_device_write(size_t slot, uint64_t batch_number) {
-    if (records_.empty() || !has_slot(voters_, slot)) return;
+    if (records_.empty() || !has_slot(voters_, slot) || !is_batch_for_current_member(slot, batch_number)) return;
     written_batch_numbers_[slot] = std::max(written_batch_numbers_[slot], batch_number);
     commit_durable_records();
 }

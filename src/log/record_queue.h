@@ -2,7 +2,7 @@
 //
 // Invariant: a record commits only after every earlier record, when kWriteQuorum members hold it, kFenceQuorum
 // members hold it or have written a later batch to their log devices, and while that many respond. Only a drive that
-// is the root's member for its slot is sent a record or a check.
+// is the root's member for its slot is sent a record or a check, and its answer counts only while it remains so.
 #pragma once
 
 #include <deque>
@@ -43,7 +43,7 @@ public:
         round_batch_number_ = 0;
     }
 
-    // Changes the member of `slot`, and forgets which uncommitted records the previous one holds.
+    // Changes the member of `slot`, and forgets the previous one's answers, including those still in flight.
     void set_member(size_t slot, Member member);
     SlotMask get_voters() const { return voters_; }
     bool has_uncommitted_records() const { return !records_.empty(); }
@@ -65,6 +65,8 @@ public:
     // request was first sent.
     std::optional<Instant> plan_batch(size_t size_limit);
     void update_voters();
+    // False if the slot's member has changed since that batch. The answers to its requests must then be ignored.
+    bool is_batch_for_current_member(size_t slot, uint64_t batch_number) const;
     void on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored);
     void on_epoch_confirmed(size_t slot, uint64_t round);
     // The drive's log device has completed a write for a request of that batch, of any shard.
@@ -99,6 +101,7 @@ private:
     ShardEpoch owner_;
     size_t window_size_;
     std::array<Member, kDriveGroupSize> members_;
+    std::array<uint64_t, kDriveGroupSize> first_batch_numbers_{};  // Of each member.
     SlotMask voters_ = 0;
 
     Sequence commit_sequence_;

@@ -1,6 +1,9 @@
 #include "log/root_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/mutation.h"
+#include "log/root_order.h"
 
 namespace vdarray {
 namespace {
@@ -49,6 +52,12 @@ Task<> RootWriter::run_updates() {
 
         while (updates_.empty()) co_await progress_.wait();
         updates_.front().edit(latest_.root);
+        if (const Status status = check_root_order(committed_, latest_.root); !status.ok()) {
+            // An abort could repeat on the other controller. A takeover continues from the last valid root.
+            spdlog::critical("shard {}: ending the epoch: {}", committed_.shard, get_message(status));
+            latest_.root = committed_;
+            co_return on_rejection_({.shard = committed_.shard, .epoch = committed_.epoch});
+        }
         ++latest_.root.revision;
         latest_.root = limit_root_size(std::move(latest_.root));
         promise = updates_.front().promise;
@@ -71,7 +80,7 @@ bool RootWriter::has_quorum() const {
     return vote_count >= (is_rule_enabled(Rule::kRootCommittedOnQuorum) ? kWriteQuorum : 1);
 }
 
-// True if kWriteQuorum members answer a request that is sent after the call.
+// True if kWriteQuorum members answer a request that is sent after the call, and are still members then.
 Task<bool> RootWriter::confirm_members() {
     const SlotMask members = drives_.get_live_members(committed_.members);
     size_t open_count = count_slots(members);
@@ -81,8 +90,9 @@ Task<bool> RootWriter::confirm_members() {
     TaskScope calls(co_await GetExecutor{});
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(members, slot)) continue;
-        calls.spawn(forward_result(drives_.call(slot, ConfirmEpochs{}), [&](const auto& response) {
-            reply_count += response.ok();
+        const Member member = committed_.members[slot];
+        calls.spawn(forward_result(drives_.call(slot, ConfirmEpochs{}), [&, slot, member](const auto& response) {
+            reply_count += response.ok() && committed_.members[slot] == member;
             if (--open_count == 0 || reply_count == kWriteQuorum) outcome.set_value(reply_count >= kWriteQuorum);
         }));
     }

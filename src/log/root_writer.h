@@ -19,7 +19,8 @@ public:
     // Starts to commit `first_root`, whose members count as its predecessor's.
     RootWriter(Executor& executor, DriveGroup& drives, Root first_root, Callback<const ShardPromise&> on_rejection);
 
-    // Commits a root that `edit` derives from its predecessor, whether or not the result is awaited.
+    // Commits a root that `edit` derives from its predecessor, whether or not the result is awaited. If that
+    // root fails check_root_order, it is not stored, and `on_rejection` ends the epoch.
     Future<> update(Callback<Root&> edit);
     Task<> wait_until_first_root_is_committed();
 

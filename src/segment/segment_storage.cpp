@@ -15,7 +15,6 @@ namespace {
 
 // More would delay the replies to appends behind it.
 constexpr uint64_t kMaxSharedLinkReadSize = 33 * kKiB;
-constexpr uint64_t kMaxSharedLinkPendingBytes = 256 * kKiB;
 
 class StripedSegmentStorage final : public SegmentStorage {
 public:
@@ -24,9 +23,8 @@ public:
         : runtime_(runtime),
           config_(config),
           traffic_class_(traffic_class),
-          shared_links_(shared_links),
-          reader_(runtime, links_, traffic_class) {
-        if (shared_links != nullptr) shared_link_reader_.emplace(runtime, *shared_links, traffic_class);
+          reader_(runtime, links_, traffic_class),
+          shared_link_reader_(runtime, links_, traffic_class, shared_links) {
         if (traffic_class == TrafficClass::kBulk) writer_.emplace(runtime, config);
         add_links(config.drives.size());
         if (runtime.directory == nullptr) return;
@@ -51,8 +49,9 @@ public:
         const SegmentKeys keys = shard.get_strip_keys(read.segment);
         if (!connect_drive_group(shard.get_drive_groups(read.segment).back()))
             return reject_read(keys[read.strip_index]);
-        const bool is_shared = can_use_shared_link(keys[read.strip_index].drive, get_total_length(read.ranges));
-        return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, shard.lineage, std::move(read));
+        const bool is_shared = get_total_length(read.ranges) <= kMaxSharedLinkReadSize &&
+                               shared_link_reader_.can_use_shared_link(keys[read.strip_index].drive);
+        return (is_shared ? shared_link_reader_ : reader_).read_strip(keys, shard.lineage, std::move(read));
     }
 
     Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> segments,
@@ -126,13 +125,6 @@ private:
                              format_object_key(key), key.drive, links_.size());
     }
 
-    // A worker has log connections only to the drive groups of its own shards.
-    bool can_use_shared_link(size_t drive, uint64_t size) const {
-        return shared_links_ != nullptr && drive < shared_links_->size() && size <= kMaxSharedLinkReadSize &&
-               (*shared_links_)[drive]->is_connected() &&
-               (*shared_links_)[drive]->get_pending_bytes() < kMaxSharedLinkPendingBytes;
-    }
-
     SegmentWriter& get_writer() {
         ASSERT_INVARIANT(writer_.has_value(), "writes and deletions need traffic_class=kBulk");
         return *writer_;
@@ -161,9 +153,8 @@ private:
     const Config& config_;
     const TrafficClass traffic_class_;
     DriveLinks links_;
-    const DriveLinks* shared_links_;
     StripReader reader_;
-    std::optional<StripReader> shared_link_reader_;
+    StripReader shared_link_reader_;
     std::optional<SegmentWriter> writer_;
     NodeDirectory::Subscription subscription_;
 };

@@ -39,6 +39,8 @@ struct StripRead {
     absl::AnyInvocable<bool(ByteSpan) const> is_valid;
     // Gives kUnavailable after a few seconds of retries, so that the caller can check that it still needs the segment.
     bool has_retry_limit = false;
+    // Optional. Called only while the read is late or failing, which then ends with kUnavailable if this returns true.
+    absl::AnyInvocable<bool() const> is_segment_released;
 };
 
 struct ListedSegment {

@@ -31,6 +31,10 @@ constexpr Duration kObjectHedgeDelay = 1s;
 // If the object store is slow or down, every read is late or fails, and each would add 6 or 13 requests.
 constexpr size_t kMaxObjectHedgeCount = 16;
 constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
+// More would delay the replies to appends behind it.
+constexpr uint64_t kMaxSharedLinkPendingBytes = 256 * kKiB;
+
+bool is_segment_released(const StripRead& read) { return read.is_segment_released && read.is_segment_released(); }
 
 }  // namespace
 
@@ -74,7 +78,10 @@ public:
     }
 
 private:
-    DriveLink& get_link(size_t strip_index) const { return *reader_.links_[keys_[strip_index].drive]; }
+    DriveLink& get_link(size_t strip_index) const {
+        const size_t drive = keys_[strip_index].drive;
+        return *(reader_.can_use_shared_link(drive) ? *reader_.shared_links_ : reader_.links_)[drive];
+    }
     size_t get_data_strip_count() const { return keys_.size() - kParityStripCount; }
     bool is_responsive(size_t strip_index) const {
         return get_link(strip_index).get_state() == DriveLink::State::kResponsive;
@@ -180,6 +187,10 @@ private:
     }
 
     void retry_drives() {
+        if (!result_ && is_segment_released(read_)) {
+            result_ = make_error(StatusCode::kUnavailable, "a merge has released the segment");
+            return wakeup_->set_value();
+        }
         for (size_t index = 0; index < keys_.size(); ++index) {
             if (calls_[index] && calls_[index]->is_pending()) {
                 calls_[index]->mark_overdue();
@@ -228,8 +239,10 @@ private:
         if (strip_index != read_.strip_index) {
             ++piece_count_;
             received_strips_.set(strip_index);
-            result_ = decoder_.add_piece(strip_index, std::move(bytes), read_.is_valid);
-            if (result_) reader_.parity_read_count_.Increment();
+            if (std::optional<Buffer> decoded = decoder_.add_piece(strip_index, std::move(bytes), read_.is_valid)) {
+                result_ = *std::move(decoded);
+                reader_.parity_read_count_.Increment();
+            }
             for (const size_t index : decoder_.get_damaged_strips()) report_damage(index);
         } else if (read_.is_valid(bytes)) {
             result_ = std::move(bytes);
@@ -271,7 +284,7 @@ private:
     ReadStrip& request_;
     const uint64_t size_;
     ParityDecoder decoder_;
-    std::optional<Buffer> result_;
+    std::optional<Result<Buffer>> result_;
     size_t pending_count_ = 0;  // Of `calls_`.
     size_t piece_count_ = 0;
     std::bitset<kWideSegmentWidth> answered_drives_;  // By strip index.
@@ -285,9 +298,11 @@ private:
     TaskScope object_reads_;
 };
 
-StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class)
+StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class,
+                         const DriveLinks* shared_links)
     : runtime_(runtime),
       links_(links),
+      shared_links_(shared_links),
       traffic_class_(traffic_class),
       min_hedge_delay_(traffic_class == TrafficClass::kBulk ? 100ms : Duration(900us)),
       median_latency_(min_hedge_delay_),
@@ -298,6 +313,11 @@ StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, Traffi
       object_read_count_(runtime.metrics.get_counter("segment_object_reads_total", "Reads that used the object store")),
       invalid_read_count_(runtime.metrics.get_counter("segment_invalid_reads_total",
                                                       "Damaged ranges that reads detected and reported")) {}
+
+bool StripReader::can_use_shared_link(size_t drive) const {
+    return shared_links_ != nullptr && drive < shared_links_->size() && (*shared_links_)[drive]->is_connected() &&
+           (*shared_links_)[drive]->get_pending_bytes() < kMaxSharedLinkPendingBytes;
+}
 
 Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, StripRead read) {
     ReadStrip request{.ranges = std::move(read.ranges)};
@@ -311,6 +331,7 @@ Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, 
         Attempt attempt(*this, keys, lineage, read, request);
         Result<Buffer> result = co_await attempt.run();
         if (result.ok() || absl::IsNotFound(result.status())) co_return result;
+        if (absl::IsUnavailable(result.status()) && is_segment_released(read)) co_return result;
         if (absl::IsDataLoss(result.status()) && ++data_loss_count == kDataLossAttemptCount) co_return result;
         if (++failure_count >= kLimitedAttemptCount && read.has_retry_limit && absl::IsUnavailable(result.status())) {
             co_return result;

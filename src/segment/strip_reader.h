@@ -10,7 +10,12 @@ namespace vdarray {
 // Implements SegmentStorage::read_strip.
 class StripReader {
 public:
-    StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class);
+    // Uses `shared_links`, if given, for each drive for which can_use_shared_link() is true, and `links` otherwise.
+    StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class,
+                const DriveLinks* shared_links = nullptr);
+
+    // A worker has log connections only to the drive groups of its own shards.
+    bool can_use_shared_link(size_t drive) const;
 
     Task<Result<Buffer>> read_strip(SegmentKeys keys, Lineage lineage, StripRead read);
 
@@ -25,6 +30,7 @@ private:
 
     Runtime runtime_;
     const DriveLinks& links_;
+    const DriveLinks* shared_links_;
     const TrafficClass traffic_class_;
     const Duration min_hedge_delay_;
     size_t object_hedge_count_ = 0;  // Attempts that read the other objects although their own may be valid.

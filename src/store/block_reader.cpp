@@ -14,7 +14,6 @@ constexpr size_t kBlocksPerStep = 32;
 constexpr size_t kMinBackgroundChunkCount = 8;  // Fewer cost the worker less than it takes to wake another thread.
 // A scan keeps to one background thread for this many bytes, so that the thread is mostly awake.
 constexpr uint64_t kBackgroundStripeSize = 4 * kMiB;
-constexpr Duration kOvertakenReadTimeout = 200ms;
 constexpr size_t kMaxScansPerAllocationQuery = 32;
 constexpr size_t kMaxMemtableEntriesPerAllocationQuery = 1024;
 
@@ -71,7 +70,8 @@ BlockReader::BlockReader(const StoreOptions& options, JobRunner& jobs, WriteBuff
       chunk_reader_{.storage = options.storage,
                     .shard = options.address,
                     .has_retry_limit = true,
-                    .upload_backlog = jobs.get_upload_backlog()},
+                    .upload_backlog = jobs.get_upload_backlog(),
+                    .current_runs = manifest.get_current_runs()},
       map_(chunk_reader_, options.map_cache_size, jobs.get_metrics()) {}
 
 void BlockReader::set_map_cache_size(size_t size) {
@@ -81,18 +81,9 @@ void BlockReader::set_map_cache_size(size_t size) {
 Task<Result<Buffer>> BlockReader::read_range(VolumeRange range, TrafficClass traffic_class) {
     Result<Buffer> data;
     int not_found_count = 0;
-    Duration overtaken_timeout = kOvertakenReadTimeout;
     for (bool should_try = true; should_try;) {
         const uint64_t merge_count = manifest_.get_merge_count();
-        if (manifest_.has_local_checkpoint()) {
-            // A segment that a merge has dropped is only in the bucket, which may not answer.
-            data = absl::UnavailableError("a merge has overtaken the read");
-            co_await await_either(
-                forward_result(try_read_range(range, traffic_class), [&](auto result) { data = std::move(result); }),
-                wait_after_merge(merge_count, std::exchange(overtaken_timeout, 2 * overtaken_timeout)));
-        } else {
-            data = co_await try_read_range(range, traffic_class);
-        }
+        data = co_await try_read_range(range, traffic_class);
         should_try = !data.ok() && co_await is_retryable(data.status(), merge_count, not_found_count);
     }
     // A merge can have dropped versions of the dataset during the read.
@@ -109,19 +100,13 @@ Task<Result<Buffer>> BlockReader::try_read_range(VolumeRange range, TrafficClass
     co_return co_await fetch_range(chunk_reader_, cipher_, std::move(fetch), range);
 }
 
-Task<> BlockReader::wait_after_merge(uint64_t merge_count, Duration delay) {
-    do {
-        co_await sleep_for(delay);
-    } while (manifest_.get_merge_count() == merge_count);
-}
-
 Task<Result<Buffer>> BlockReader::fetch_range_in_background(BlockFetch fetch, VolumeRange range) const {
     const BackgroundThread& thread =
         bulk_read_threads_[(to_number(range.branch) + range.offset / kBackgroundStripeSize) %
                            bulk_read_threads_.size()];
     return run_task_on(*thread.tasks,
                        [reader = ChunkReader{*thread.storage, chunk_reader_.shard, chunk_reader_.has_retry_limit,
-                                             chunk_reader_.upload_backlog},
+                                             chunk_reader_.upload_backlog, chunk_reader_.current_runs},
                         cipher = thread.cipher, fetch = std::move(fetch),
                         range]() mutable { return fetch_range(reader, *cipher, std::move(fetch), range); });
 }

@@ -36,8 +36,6 @@ private:
     Task<Status> fill_from_incomplete_block(const RunList& runs, const VersionFilter& filter, BlockKey key,
                                             BlockLookup lookup, BlockImage& image);
     Task<Result<Buffer>> try_read_range(VolumeRange range, TrafficClass traffic_class);
-    // Returns after a multiple of `delay`, once Manifest::get_merge_count() differs from `merge_count`.
-    Task<> wait_after_merge(uint64_t merge_count, Duration delay);
     Task<Result<Buffer>> fetch_range_in_background(BlockFetch fetch, VolumeRange range) const;
     Task<Result<BlockFetch::Images>> try_read_blocks(std::span<const BlockKey> keys, Sequence last_sequence,
                                                      std::span<const BlockImage> images);

@@ -8,6 +8,7 @@
 #include "common/checksum.h"
 #include "common/mutation.h"
 #include "io/async.h"
+#include "store/current_runs.h"
 
 namespace vdarray {
 namespace {
@@ -59,6 +60,8 @@ Task<Status> read_batch(const ChunkReader& reader, StripBatch batch) {
     const ChunkAddress& first = batch.identities[batch.indexes.front()].address;
     StripRead read{first.segment, first.strip_index, get_coalesced_ranges(batch),
                    [&batch](ByteSpan bytes) { return verify_chunks(batch, bytes); }, reader.has_retry_limit};
+    if (reader.current_runs)
+        read.is_segment_released = [&] { return reader.current_runs->is_segment_released(first.segment); };
     const Result<Buffer> bytes = co_await reader.storage.read_strip(batch.shard, std::move(read));
     if (!bytes.ok() && !absl::IsUnavailable(bytes.status()) && reader.upload_backlog &&
         is_rule_enabled(Rule::kReturnToDurableCheckpoint) && reader.upload_backlog->mark_unreadable(first.segment)) {

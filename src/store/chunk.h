@@ -42,6 +42,8 @@ struct Chunk {
     uint32_t checksum = 0;  // CRC32C of `bytes`.
 };
 
+class CurrentRuns;
+
 // One thread's reader of one shard's chunks.
 struct ChunkReader {
     // A read asks one source after another, and so can miss a strip that moves between them.
@@ -52,6 +54,8 @@ struct ChunkReader {
     bool has_retry_limit = false;  // See StripRead.
     // May be null. The log still has the records of its segments, so their loss gives kUnavailable.
     std::shared_ptr<UploadBacklog> upload_backlog;
+    // May be null. A late read of a segment that these runs have released gives kUnavailable.
+    std::shared_ptr<const CurrentRuns> current_runs;
 
     // Returns verified chunks in the order of `identities`. Strips are read concurrently, and adjacent chunks as one
     // range. Fails with the error of SegmentStorage::read_strip if any chunk is unreadable.

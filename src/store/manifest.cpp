@@ -248,6 +248,7 @@ void Manifest::commit_opened_runs() {
 Manifest::~Manifest() {
     scope_.cancel_all();
     returns_.cancel_all();
+    current_runs_->set_runs(nullptr, merge_count_);
     jobs_.dispose_value(std::tuple(std::move(runs_), std::move(committed_runs_), std::move(local_runs_),
                                    std::move(queue_), std::move(retired_runs_)));
 }
@@ -399,6 +400,7 @@ void Manifest::set_runs(RunList runs) {
         }
     }
     runs_ = std::make_shared<const RunList>(std::move(runs));
+    current_runs_->set_runs(runs_, merge_count_);
     changed_.notify_all();
 }
 

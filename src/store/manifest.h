@@ -5,6 +5,7 @@
 #include <map>
 
 #include "store/checkpoint_queue.h"
+#include "store/current_runs.h"
 #include "store/run_merger.h"
 #include "store/segment_uploader.h"
 
@@ -94,6 +95,8 @@ public:
     // Returns the usage of the runs, and of the segments that running jobs have written or expect to write.
     SpaceUsage get_usage_with_jobs() const;
 
+    std::shared_ptr<const CurrentRuns> get_current_runs() const { return current_runs_; }
+
     // See StoreStatus. Counts every segment of the runs that are not loaded.
     uint64_t get_plaintext_bytes() const;
     // Calls `on_capture` once the committed checkpoint ends at `sequence`. No commit may skip a pending capture.
@@ -160,6 +163,7 @@ private:
     ManifestState state_;
     uint64_t unmerged_bytes_ = 0;
     std::shared_ptr<const RunList> runs_;
+    const std::shared_ptr<CurrentRuns> current_runs_ = std::make_shared<CurrentRuns>();
     RunList retired_runs_;
     bool is_loaded_ = false;
     bool has_open_failed_ = false;

@@ -347,6 +347,8 @@ std::vector<RuleSchedule> list_rule_schedules() {
                       {[](Script& script) { cut_power_after_a_write_overtakes_another(script, 0); }}),
         make_directed(RULE(RecordAssignedByRoot), "progress", {take_over_twice_with_a_discarded_record}),
         make_directed(RULE(OnlyMembersVote), linearizability, {read_from_a_deposed_controller_with_blank_drives}),
+        {RULE(IgnoreRepliesOfFormerMembers), "progress", make_spare_options({delay_the_reply_of_an_evicted_drive}, 1),
+         kDirectedSeedCount},
         make_directed(RULE(RootCommittedOnQuorum), "catalog", {lose_the_only_holder_of_a_catalog_update}),
         make_directed(RULE(FlushBeforeReplacingMember), linearizability, {replace_two_holders_then_miss_the_others}),
         make_directed(RULE(StallBeyondFailureBudget), "stall beyond the budget", {write_with_three_drives_down}),

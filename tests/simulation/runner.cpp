@@ -10,7 +10,8 @@ namespace {
 
 class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
 public:
-    explicit SimulatedTimeSink(const Scheduler& scheduler) : scheduler_(scheduler) {}
+    explicit SimulatedTimeSink(RunContext& context)
+        : context_(context), scheduler_(context.simulation.get_scheduler()) {}
 
 private:
     void sink_it_(const spdlog::details::log_msg& message) override {
@@ -19,9 +20,12 @@ private:
                    std::chrono::duration<double, std::milli>(scheduler_.get_elapsed_time()).count(),
                    executor != nullptr ? executor->get_name() : "", message.payload);
         flush_();  // An assertion can end the process at any point.
+        if (message.level == spdlog::level::critical)
+            context_.report_violation("invariant", {message.payload.data(), message.payload.size()});
     }
     void flush_() override { std::fflush(stdout); }
 
+    RunContext& context_;
     const Scheduler& scheduler_;
 };
 
@@ -39,9 +43,9 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
     RunContext context(seed, options.edit_tunables);
     context.inapplicable_checks = options.inapplicable_checks;
     const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
-    const auto sink = std::make_shared<SimulatedTimeSink>(context.simulation.get_scheduler());
+    const auto sink = std::make_shared<SimulatedTimeSink>(context);
     spdlog::set_default_logger(std::make_shared<spdlog::logger>("simulation", sink));
-    spdlog::default_logger()->set_level(options.log_level);
+    spdlog::default_logger()->set_level(std::min(options.log_level, spdlog::level::critical));
     spdlog::warn("seed {}: {}", seed, describe_tunables(context.tunables));
 
     Scenario scenario(context);

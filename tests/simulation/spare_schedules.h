@@ -16,6 +16,7 @@ RunOptions make_random_spare_options(bool has_upgrade = false);
 void expect_slot_generation(Scenario& scenario, size_t index, uint32_t expected_generation);
 
 void return_a_replaced_drive_while_its_successor_is_down(Script& script);
+void delay_the_reply_of_an_evicted_drive(Script& script);
 void lose_two_logs_while_an_evicted_drive_holds_a_record(Script& script);
 
 }  // namespace vdarray

@@ -25,6 +25,28 @@ TEST_F(WideSegmentTest, EachKeyNamesItsSegmentAndParityIsSpreadEvenly) {
     EXPECT_EQ(parity_counts, std::vector<size_t>(kWideSegmentWidth, 1));
 }
 
+TEST_F(WideSegmentTest, ReadThatWaitsForTheObjectStoreEndsOnceItsSegmentIsReleased) {
+    bucket.faults.is_unreachable = true;
+    for (SimulatedDirectory* directory : directories) directory->files.clear();
+    bool is_released = false;
+    size_t check_count = 0;
+    const auto check_release = [&] {
+        ++check_count;
+        return is_released;
+    };
+    StripRead read{get_segment_id(0), 0, {kBlock}, [](ByteSpan) { return true; }, false, check_release};
+    TaskScope scope(get_executor());
+    std::optional<Status> status;
+    scope.spawn(forward_result(worker_storage->read_strip(kShard, std::move(read)),
+                               [&](const Result<Buffer>& bytes) { status = bytes.status(); }));
+    simulation.run_for(100s);
+    EXPECT_EQ(status, std::nullopt);
+    EXPECT_LE(check_count, 1000);
+    is_released = true;
+    simulation.run_for(1s);
+    EXPECT_TRUE(absl::IsUnavailable(status.value_or(Status())));
+}
+
 TEST_F(WideSegmentTest, AnyTwoDrivesMayBeDownWithoutTheObjectStore) {
     bucket.faults.is_unreachable = true;
     for (size_t first = 0; first < kWideSegmentWidth; ++first) {
