@@ -11,7 +11,10 @@ constexpr Duration kMaxMutationAge = 50ms;
 constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
 // Sparse flows alone can keep a slow shard above kMaxMutationAge, and must not starve the backlogged ones.
 constexpr uint64_t kGuaranteedBacklogCost = 128 * kKiB;
-constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
+constexpr size_t kMaxReadSpan = 256 * 1024;       // Bounds the entries of answered reads behind one that waits.
+constexpr Duration kOverdueReadInterval = 500ms;  // A read is overdue after one to two of these.
+// Further overdue reads keep their charges, which bounds what a stalled owner holds and retries.
+constexpr size_t kMaxUnchargedReadCount = 512;
 // Removing cancelled requests scans all flows, so with many flows several closed connections share one scan.
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
@@ -21,6 +24,24 @@ bool is_connection_open(const RoutedRequest& request) {
 }
 
 }  // namespace
+
+ShardRouter::OpenPiece* ShardRouter::Lane::find_piece(uint64_t number) {
+    if (const uint64_t position = number - first_number; position < pieces.size())
+        return pieces[position].parent ? &pieces[position] : nullptr;
+    const auto entry = overdue_pieces.find(number);
+    return entry == overdue_pieces.end() ? nullptr : &entry->second;
+}
+
+void ShardRouter::Lane::visit_open_pieces(absl::FunctionRef<void(uint64_t number, OpenPiece&)> visitor) {
+    for (auto& [number, piece] : overdue_pieces) visitor(number, piece);
+    for (size_t position = 0; position < pieces.size(); ++position) {
+        if (pieces[position].parent) visitor(first_number + position, pieces[position]);
+    }
+}
+
+void ShardRouter::Lane::remove_answered_pieces() {
+    for (; !pieces.empty() && !pieces.front().parent; ++first_number) pieces.pop_front();
+}
 
 ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler,
                          Listener& listener)
@@ -70,7 +91,7 @@ void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& conne
 void ShardRouter::send_resolution(size_t position) {
     OpenPiece& piece = mutations_.pieces[position];
     piece.needs_confirmation = false;
-    listener_->send_piece({.id = get_piece_id(mutations_, position),
+    listener_->send_piece({.id = get_piece_id(mutations_, mutations_.first_number + position, piece),
                            .is_cancellation = piece.parent->is_cancelled,
                            .is_confirmation = !piece.parent->is_cancelled,
                            .request = {.operation = IoOperation::kZeroRange}});
@@ -88,9 +109,30 @@ void ShardRouter::block_connection(ConnectionId connection) {
     start_removal_timer();
 }
 
-PieceId ShardRouter::get_piece_id(const Lane& lane, size_t position) const {
-    return {controller_,  session_,         lane.pieces[position].parent->io.shard,
-            owner_epoch_, lane.is_mutation, lane.first_number + position};
+PieceId ShardRouter::get_piece_id(const Lane& lane, uint64_t number, const OpenPiece& piece) const {
+    return {controller_, session_, piece.parent->io.shard, owner_epoch_, lane.is_mutation, number};
+}
+
+void ShardRouter::start_overdue_read_timer() {
+    if (overdue_read_timer_ || reads_.is_empty()) return;
+    overdue_read_timer_.emplace(*executor_)
+        .start(kOverdueReadInterval,
+               [this, end_number = reads_.first_number + reads_.pieces.size()] { separate_overdue_reads(end_number); });
+}
+
+void ShardRouter::separate_overdue_reads(uint64_t end_number) {
+    overdue_read_timer_.reset();
+    while (reads_.first_number < end_number) {
+        reads_.overdue_pieces.emplace(reads_.first_number, std::exchange(reads_.pieces.front(), {}));
+        reads_.remove_answered_pieces();
+    }
+    size_t count = 0;
+    for (auto& [number, piece] : reads_.overdue_pieces) {
+        if (++count > kMaxUnchargedReadCount) break;
+        if (piece.charge.flow != nullptr) release_charge(reads_, piece);
+    }
+    if (count > 0) scheduler_->resume_flows(*this, /*is_mutation=*/false);
+    start_overdue_read_timer();
 }
 
 void ShardRouter::start_removal_timer() {
@@ -122,6 +164,7 @@ void ShardRouter::refuse_revoked_requests(const Catalog& catalog, AccessCache& a
 
 std::vector<RoutedRequest*> ShardRouter::leave_worker() {
     removal_timer_.reset();
+    overdue_read_timer_.reset();
     unscheduled_requests_ = scheduler_->remove_requests(*this, [](const RoutedRequest&) { return true; });
     std::vector<RoutedRequest*> requests;
     absl::flat_hash_set<const RoutedRequest*> added_requests;
@@ -135,10 +178,10 @@ std::vector<RoutedRequest*> ShardRouter::leave_worker() {
         for (const auto& [number, piece] : writer.refused_pieces) add_once(piece.parent);
     }
     for (Lane* lane : {&mutations_, &reads_}) {
-        for (OpenPiece& piece : lane->pieces) {
+        lane->visit_open_pieces([&](uint64_t /*number*/, OpenPiece& piece) {
             add_once(piece.parent);
             release_charge(*lane, piece);
-        }
+        });
     }
     return requests;
 }
@@ -149,6 +192,7 @@ void ShardRouter::join_worker(Executor& executor, RequestScheduler& scheduler, L
     listener_ = &listener;
     is_draining_ = false;
     start_removal_timer();
+    start_overdue_read_timer();
     for (auto& request : std::exchange(unscheduled_requests_, {}))
         scheduler.add_request(*this, std::move(request), executor.get_time());
 }
@@ -166,14 +210,14 @@ bool ShardRouter::can_start_piece(const Flow& flow, const RoutedRequest& request
     const bool is_mutation = flow.key.is_mutation;
     const Lane& lane = is_mutation ? mutations_ : reads_;
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;
-    if (lane.pieces.empty() || (flow.flow_class == FlowClass::kSparse && flow.open_cost < kGuaranteedFlowCost))
-        return true;
+    if (lane.is_empty() || (flow.flow_class == FlowClass::kSparse && flow.open_cost < kGuaranteedFlowCost)) return true;
     const uint64_t class_cost = lane.charged_costs[static_cast<size_t>(flow.flow_class)];
     if (flow.flow_class == FlowClass::kBacklogged && class_cost < kGuaranteedBacklogCost) return true;
+    if (class_cost >= kMaxLaneCost) return false;
+    if (!is_mutation) return true;
     const PieceCharge& oldest = lane.pieces.front().charge;
-    return class_cost < kMaxLaneCost &&
-           !(is_mutation && oldest.flow != nullptr &&
-             executor_->get_time() - std::max(oldest.start_time, lane.last_result_time) > kMaxMutationAge);
+    return oldest.flow == nullptr ||
+           executor_->get_time() - std::max(oldest.start_time, lane.last_result_time) <= kMaxMutationAge;
 }
 
 // Only the router of the owner's controller knows of every access.
@@ -186,9 +230,11 @@ CloseMonitor::State ShardRouter::get_connection_state(const RoutedRequest& reque
 void ShardRouter::start_piece(std::shared_ptr<RoutedRequest> request, PieceCharge charge) {
     Lane& lane = is_mutation(request->io.operation) ? mutations_ : reads_;
     const uint32_t index = request->next_piece_index++;
-    lane.pieces.push_back({std::move(request), charge, lane.first_number + lane.pieces.size(), index});
+    const uint64_t number = lane.first_number + lane.pieces.size();
+    lane.pieces.push_back({std::move(request), charge, number, index});
+    if (!lane.is_mutation) start_overdue_read_timer();
     lane.charged_costs[static_cast<size_t>(charge.flow_class)] += charge.cost;
-    if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1, /*is_known_open=*/true);
+    if (owner_epoch_ != Epoch{}) send_piece(lane, number, /*is_known_open=*/true);
 }
 
 void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, std::optional<Instant> success_time) {
@@ -200,11 +246,11 @@ void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, std::optional<Ins
     scheduler_->resume_flows(*this, lane.is_mutation);
 }
 
-void ShardRouter::send_piece(Lane& lane, size_t position, bool is_known_open) {
-    OpenPiece& open_piece = lane.pieces[position];
+void ShardRouter::send_piece(Lane& lane, uint64_t number, bool is_known_open) {
+    OpenPiece& open_piece = *lane.find_piece(number);
     const RoutedRequest& parent = *open_piece.parent;
-    Piece piece{.id = get_piece_id(lane, position),
-                .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
+    Piece piece{.id = get_piece_id(lane, number, open_piece),
+                .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? number - lane.first_number : 0),
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
                 .is_backlogged = open_piece.charge.flow_class == FlowClass::kBacklogged,
@@ -241,12 +287,11 @@ void ShardRouter::set_owner(Epoch epoch) {
     refusals_ = {};
     close_detector_.invalidate_results();
     for (Lane* lane : {&mutations_, &reads_}) {
-        for (size_t position = 0; position < lane->pieces.size(); ++position) {
-            if (!lane->pieces[position].parent) continue;
+        lane->visit_open_pieces([&](uint64_t number, OpenPiece& piece) {
             // Retries wait for the replay of the log's headers, and new writes need not.
-            release_charge(*lane, lane->pieces[position]);
-            send_piece(*lane, position, /*is_known_open=*/false);
-        }
+            release_charge(*lane, piece);
+            send_piece(*lane, number, /*is_known_open=*/false);
+        });
     }
 }
 
@@ -254,15 +299,17 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     Lane& lane = id.is_mutation ? mutations_ : reads_;
     const uint64_t position = id.number - lane.first_number;
     // An earlier owner's refusal says nothing about the copy that the current owner has.
-    if (id.session != session_ || id.epoch != owner_epoch_ || position >= lane.pieces.size()) return;
+    if (id.session != session_ || id.epoch != owner_epoch_) return;
+    OpenPiece* open_piece = lane.find_piece(id.number);
+    if (open_piece == nullptr) return;
     local_mutation_count_ = std::max(local_mutation_count_, result.local_mutation_count);
     if (result.status == IoStatus::kNeedsConfirmation) {
-        if (id.is_mutation && lane.pieces[position].parent) confirm_piece(position);
+        if (id.is_mutation) confirm_piece(position);
         return;
     }
-    if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position]);
-    OpenPiece piece = std::exchange(lane.pieces[position], {});
-    if (!piece.parent) return;
+    if (result.status == IoStatus::kDeferred) return release_charge(lane, *open_piece);
+    OpenPiece piece = std::exchange(*open_piece, {});
+    if (id.number < lane.first_number) lane.overdue_pieces.erase(id.number);
     lane.last_result_time = executor_->get_time();
     if (id.is_mutation) {
         backpressure_ = result.backpressure;
@@ -278,7 +325,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
         refusals_.record_refusal(result.refusal_number);
         suspend_writer(piece, position, result.proof_id);
     }
-    for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
+    lane.remove_answered_pieces();
     if (affects_suspension) advance_writer(writer_key);
     if (is_resend_blocked_ && mutations_.pieces.size() < kMaxMutationSpan) advance_all_writers();
     if (is_refused && !piece.parent->is_cancelled) return;

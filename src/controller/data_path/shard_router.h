@@ -51,7 +51,7 @@ public:
 
     // While it drains, the scheduler starts no piece. join_worker also ends that.
     void set_draining(bool is_draining);
-    bool has_open_pieces() const { return !mutations_.pieces.empty() || !reads_.pieces.empty(); }
+    bool has_open_pieces() const { return !mutations_.is_empty() || !reads_.is_empty(); }
     // Removes the router's requests from the scheduler, and returns all that are unanswered. The router may then be
     // destroyed, or passed to another thread, which calls join_worker.
     std::vector<RoutedRequest*> leave_worker();
@@ -85,8 +85,16 @@ private:
     };
     // Mutations and reads have separate lanes, so that reads continue while writes are stalled.
     struct Lane {
+        bool is_empty() const { return pieces.empty() && overdue_pieces.empty(); }
+        // Returns null unless the piece is open.
+        OpenPiece* find_piece(uint64_t number);
+        // In ascending order of the numbers.
+        void visit_open_pieces(absl::FunctionRef<void(uint64_t number, OpenPiece&)> visitor);
+        void remove_answered_pieces();
+
         bool is_mutation = false;
-        std::deque<OpenPiece> pieces;  // From `first_number` upward.
+        std::deque<OpenPiece> pieces;                  // From `first_number` upward.
+        std::map<uint64_t, OpenPiece> overdue_pieces;  // Open reads below `first_number`, by number.
         uint64_t first_number = 0;
         std::array<uint64_t, 2> charged_costs{};  // By FlowClass.
         Instant last_result_time;
@@ -113,8 +121,11 @@ private:
     // Completes the pieces of the selected requests that have not started, or have been refused.
     void fail_waiting_pieces(IoStatus status, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
     void release_charge(Lane& lane, OpenPiece& piece, std::optional<Instant> success_time = std::nullopt);
-    PieceId get_piece_id(const Lane& lane, size_t position) const;
-    void send_piece(Lane& lane, size_t position, bool is_known_open);
+    PieceId get_piece_id(const Lane& lane, uint64_t number, const OpenPiece& piece) const;
+    void send_piece(Lane& lane, uint64_t number, bool is_known_open);
+    void start_overdue_read_timer();
+    // Keeps the open reads below `end_number` from delaying later ones.
+    void separate_overdue_reads(uint64_t end_number);
     // These take a position in `mutations_`.
     void send_resolution(size_t position);
     void confirm_piece(size_t position);
@@ -143,6 +154,7 @@ private:
     Epoch owner_epoch_;  // Zero until an owner is known.
     Lane mutations_;
     Lane reads_;
+    std::optional<Timer> overdue_read_timer_;  // Exists while it is pending.
     uint8_t backpressure_ = 0;
     uint8_t bulk_backpressure_ = 0;
     uint64_t local_mutation_count_ = 0;                   // The highest that the current owner has reported.

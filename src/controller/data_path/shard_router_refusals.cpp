@@ -60,7 +60,7 @@ bool ShardRouter::try_resend_pieces(SuspendedWriter& writer) {
         parent->io.writer.proof_id = writer.token;
         mutations_.pieces.push_back({.parent = std::move(parent), .first_number = entry.key(), .index = index});
         close_detector_.invalidate_results();
-        send_piece(mutations_, mutations_.pieces.size() - 1, /*is_known_open=*/false);
+        send_piece(mutations_, mutations_.first_number + mutations_.pieces.size() - 1, /*is_known_open=*/false);
     }
     return true;
 }
