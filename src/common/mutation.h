@@ -110,6 +110,7 @@ enum class Rule {
     kTrimOnlyToDurableCheckpoint,
     kUploadBeforeDurableCheckpoint,
     kKeepStripsUntilUploaded,
+    kKeepStripsOfDurableCheckpoint,
     // Snapshots.
     kPauseWritesAtBarrier,
     kAbandonExpiredBarrier,

@@ -16,16 +16,18 @@ bool CheckpointQueue::is_entry_optional(size_t index, CapturePredicate is_captur
     return index + 1 < entries_.size() && (is_repetition || !is_captured(sequence));
 }
 
-RunList CheckpointQueue::remove_optional_entries(CapturePredicate is_captured) {
+RunList CheckpointQueue::list_runs() const {
     RunList runs;
-    for (size_t index = entries_.size(); index-- > 0;) {
-        if (is_entry_optional(index, is_captured)) {
-            entries_.erase(entries_.begin() + index);
-        } else if (entries_[index].runs) {
-            runs.insert(runs.end(), entries_[index].runs->begin(), entries_[index].runs->end());
-        }
+    for (const Entry& entry : entries_) {
+        if (entry.runs) runs.insert(runs.end(), entry.runs->begin(), entry.runs->end());
     }
     return runs;
+}
+
+void CheckpointQueue::remove_optional_entries(CapturePredicate is_captured) {
+    for (size_t index = entries_.size(); index-- > 0;) {
+        if (is_entry_optional(index, is_captured)) entries_.erase(entries_.begin() + index);
+    }
 }
 
 void CheckpointQueue::add_entry(Entry entry, CapturePredicate is_captured) {

@@ -24,12 +24,14 @@ public:
 
     bool is_empty() const { return entries_.empty(); }
     const Entry& get_last_entry() const { return entries_.back(); }
+    // Returns the runs of all entries, with repetitions.
+    RunList list_runs() const;
     // Bounds the length of the queue, as each entry keeps its runs in memory.
     void add_entry(Entry entry, CapturePredicate is_captured);
     // Returns the last entry whose segments are uploaded, and removes those up to it. Passes no captured entry.
     std::optional<Entry> take_uploaded_entry(const UploadBacklog& backlog, CapturePredicate is_captured);
-    // Keeps only the last entry and the captured ones, and returns their runs.
-    RunList remove_optional_entries(CapturePredicate is_captured);
+    // Keeps only the last entry and the captured ones.
+    void remove_optional_entries(CapturePredicate is_captured);
 
 private:
     bool is_entry_optional(size_t index, CapturePredicate is_captured) const;

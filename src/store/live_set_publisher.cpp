@@ -12,6 +12,8 @@ struct LiveSetPublisher::SharedState {
     const Epoch epoch;
     std::mutex mutex;
     std::shared_ptr<const RunList> runs;
+    std::shared_ptr<const SegmentList> superseded_segments;
+    bool is_complete = false;  // See SupersededSegments.
     SegmentId segment_floor;
     ShardRedundancy redundancy{.is_pending = true};
     uint64_t disturbance_count = 0;
@@ -28,19 +30,26 @@ constexpr Duration kSweepCheckInterval = 30s;
 constexpr Duration kMinScanInterval = 1s;
 constexpr int kScanIntervalToDurationRatio = 4;
 
-// Takes time in proportion to the runs that differ, as each segment belongs to one immutable run.
-std::vector<LiveSetChange> compute_changes(const RunList& old_runs, const RunList& new_runs) {
+struct LiveSegments {
+    std::shared_ptr<const RunList> runs;
+    std::shared_ptr<const SegmentList> superseded_segments;
+};
+
+// Takes time in proportion to the lists that differ, as each segment belongs to one immutable list.
+std::vector<LiveSetChange> compute_changes(const LiveSegments& old_set, const LiveSegments& new_set) {
     absl::btree_map<SegmentId, uint32_t> strip_sizes;
-    const auto visit_segments = [](const RunList& runs, const RunList& excluded_runs, const auto& visitor) {
-        for (const RunPointer& run : runs) {
-            if (std::ranges::count(excluded_runs, run) > 0) continue;
+    const auto visit_segments = [](const LiveSegments& set, const LiveSegments& excluded_set, const auto& visitor) {
+        for (const RunPointer& run : *set.runs) {
+            if (std::ranges::count(*excluded_set.runs, run) > 0) continue;
             for (const SegmentUsage& segment : run->footer.segments) {
                 if (!segment.is_released()) visitor(segment);
             }
         }
+        if (set.superseded_segments != excluded_set.superseded_segments)
+            std::ranges::for_each(*set.superseded_segments, visitor);
     };
-    visit_segments(old_runs, new_runs, [&](const SegmentUsage& segment) { strip_sizes[segment.id] = 0; });
-    visit_segments(new_runs, old_runs, [&](const SegmentUsage& segment) {
+    visit_segments(old_set, new_set, [&](const SegmentUsage& segment) { strip_sizes[segment.id] = 0; });
+    visit_segments(new_set, old_set, [&](const SegmentUsage& segment) {
         if (strip_sizes.erase(segment.id) > 0) return;
         strip_sizes[segment.id] = segment.get_strip_payload_size() + kStripTrailerSize;
     });
@@ -81,13 +90,16 @@ private:
 
     void publish_changes() {
         std::unique_lock lock(shared_.mutex);
-        const std::shared_ptr<const RunList> old_runs = std::exchange(runs_, shared_.runs);
+        const LiveSegments old_set{std::exchange(runs_, shared_.runs),
+                                   std::exchange(superseded_segments_, shared_.superseded_segments)};
+        is_complete_ = shared_.is_complete;
         const SegmentId segment_floor = shared_.segment_floor;
         lock.unlock();
         RunList added_runs = *runs_;
-        std::erase_if(added_runs, [&](const RunPointer& run) { return std::ranges::count(*old_runs, run) > 0; });
+        std::erase_if(added_runs, [&](const RunPointer& run) { return std::ranges::count(*old_set.runs, run) > 0; });
         if (may_have_lost_sectors(added_runs)) may_have_lost_sectors_ = has_unscanned_lost_sectors_ = true;
-        sender_.update_set(retain_upload_backlog(compute_changes(*old_runs, *runs_)), segment_floor, is_partial());
+        sender_.update_set(retain_upload_backlog(compute_changes(old_set, {runs_, superseded_segments_})),
+                           segment_floor, is_partial() || !is_complete_);
     }
 
     // Defers the change of each segment in the backlog until it has left. A segment enters the backlog before the floor
@@ -166,10 +178,12 @@ private:
     LiveSetPublisher::SharedState& shared_;
     LiveSetSender sender_;
     std::shared_ptr<const RunList> runs_ = std::make_shared<const RunList>();
+    std::shared_ptr<const SegmentList> superseded_segments_ = std::make_shared<const SegmentList>();
     absl::btree_map<SegmentId, uint32_t> deferred_sizes_;  // The LiveSetChange::strip_size of each retained segment.
     std::set<SegmentId> scanned_segments_;
     Result<AffectedDatasets> scanned_datasets_ = AffectedDatasets();
     Instant pause_end_time_ = Instant::min();
+    bool is_complete_ = false;
     bool has_scanned_ = false;
     bool may_have_lost_sectors_ = true;        // Only earlier format versions and forced takeovers store any.
     bool has_unscanned_lost_sectors_ = false;  // In a run that was added after the last scan began.
@@ -222,12 +236,14 @@ Task<> LiveSetPublisher::follow_commits(uint32_t shard_count) {
         {
             const std::scoped_lock lock(shared_->mutex);
             shared_->runs = manifest_.get_local_runs();
+            shared_->superseded_segments = manifest_.get_superseded_segments().get_segments();
+            shared_->is_complete = manifest_.get_superseded_segments().is_complete();
             shared_->segment_floor = is_rule_enabled(Rule::kPublishOnlyCommittedFloor)
                                          ? std::max(epoch_floor, manifest_.get_local_segment_floor())
                                          : jobs_.get_next_segment_id();
         }
         if (is_first) scope_.spawn(run_job(shard_count));
-        co_await manifest_.wait_for_local_commit();
+        co_await manifest_.wait_for_live_set_change();
     }
 }
 

@@ -162,6 +162,7 @@ Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
       shard_(options.address.shard),
       flushed_sequence_(options.checkpoint.flushed_sequence),
       restore_point_ms_(options.checkpoint.restore_point_ms),
+      queued_sequence_(flushed_sequence_),
       uploader_(options, jobs, commit_requested_, std::bind_front(&Manifest::request_return, this)),
       returns_(options.runtime.executor),
       scope_(options.runtime.executor) {
@@ -205,22 +206,46 @@ Task<> Manifest::open_local_checkpoint(Checkpoint checkpoint) {
     ++merge_count_;
     set_runs(std::move(runs));
     local_runs_ = runs_;
-    queue_.add_entry({local_commit_number_,
+    queue_checkpoint({local_commit_number_,
                       {flushed_sequence_, epoch_floor, std::move(checkpoint.state), restore_point_ms_},
                       runs_,
-                      backlog.get_highest_segment()},
-                     std::bind_front(&Manifest::is_capture_pending, this));
+                      backlog.get_highest_segment()});
+    update_superseded_segments();
     is_loaded_ = true;
     commit_requested_.notify_all();
+}
+
+Task<SegmentList> Manifest::load_durable_runs(std::shared_ptr<const RunList> opened_runs) {
+    if (committed_runs_) co_return SegmentList();
+    Result<ManifestState> state = decode_manifest_state(committed_checkpoint_.state);
+    if (!state.ok()) co_return SegmentList();
+    RunList shared_runs;
+    for (const RunPointer& run : *opened_runs) {
+        const auto is_same_run = [&](const RunReference& other) { return other.address == run->reference.address; };
+        if (std::erase_if(state->runs, is_same_run) > 0) shared_runs.push_back(run);
+    }
+    RunList runs;
+    for (Duration timeout = kFirstLoadTimeout; !state->runs.empty(); runs.clear()) {
+        const Status status = co_await load_footers(state->runs, timeout, runs);
+        if (committed_runs_) co_return SegmentList();
+        if (status.ok()) break;
+        if (absl::IsDeadlineExceeded(status)) timeout = std::min(2 * timeout, kMaxLoadTimeout);
+        co_await sleep_for(kOpenRetryDelay);
+    }
+    SegmentList segments = list_omitted_segments(runs, *opened_runs);
+    runs.insert(runs.end(), shared_runs.begin(), shared_runs.end());
+    inherited_durable_runs_ = std::make_shared<const RunList>(std::move(runs));
+    commit_requested_.notify_all();
+    co_return segments;
 }
 
 void Manifest::request_return(std::string cause) {
     if (returns_.get_task_count() == 0) returns_.spawn(return_to_durable_checkpoint(std::move(cause)));
 }
 
-// Once a merge has replaced one of its runs, only the bucket has all of the durable checkpoint. A return without the
-// bucket would then stop every read, and not just those of the lost strips. If the bucket has lost those segments, the
-// local checkpoint is the only copy of their data, and is kept unless it is certainly damaged.
+// Once a merge has replaced one of its runs, the durable checkpoint can need the bucket: release 0.6 let the drives
+// drop such segments. A return without the bucket would then stop every read, and not just those of the lost strips. If
+// the bucket has lost segments of it, the local checkpoint is kept unless it is certainly damaged.
 Task<> Manifest::return_to_durable_checkpoint(std::string cause) {
     const ManifestState durable_state = decode_manifest_state(committed_checkpoint_.state).value_or(ManifestState());
     const bool needs_bucket = !std::ranges::all_of(durable_state.runs, [this](const RunReference& reference) {
@@ -250,7 +275,8 @@ Manifest::~Manifest() {
     returns_.cancel_all();
     current_runs_->set_runs(nullptr, merge_count_);
     jobs_.dispose_value(std::tuple(std::move(runs_), std::move(committed_runs_), std::move(local_runs_),
-                                   std::move(queue_), std::move(retired_runs_)));
+                                   std::move(queue_), std::move(retired_runs_), std::move(inherited_durable_runs_),
+                                   std::move(superseded_segments_)));
 }
 
 void Manifest::dispose_retired_runs() {
@@ -307,6 +333,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
     } else {
         commit_opened_runs();
         committed_locally_.notify_all();
+        live_set_changed_.notify_all();
     }
     is_loaded_ = true;
     changed_.notify_all();
@@ -445,16 +472,16 @@ Task<> Manifest::commit_checkpoints() {
     const UploadBacklog& backlog = *jobs_.get_upload_backlog();
     const auto is_captured = std::bind_front(&Manifest::is_capture_pending, this);
     for (;;) {
+        update_superseded_segments();
         const uint64_t number = requested_commit_number_;
         const bool has_changes = local_commit_number_ < number;
         const SegmentId floor = get_segment_floor();
         const std::shared_ptr<const RunList> runs = has_changes ? runs_ : nullptr;
         if (has_changes) {
-            queue_.add_entry({number,
+            queue_checkpoint({number,
                               {flushed_sequence_, floor, encode_manifest_state(state_), restore_point_ms_},
                               runs,
-                              backlog.get_highest_segment()},
-                             is_captured);
+                              backlog.get_highest_segment()});
             uploader_.start_uploads();
         }
         if (std::optional<CheckpointQueue::Entry> entry = queue_.take_uploaded_entry(backlog, is_captured)) {
@@ -472,14 +499,32 @@ Task<> Manifest::commit_checkpoints() {
         if (runs) local_runs_ = runs;
         local_floor_ = floor;
         local_commit_number_ = number;
+        update_superseded_segments();
         committed_locally_.notify_all();
+        live_set_changed_.notify_all();
     }
+}
+
+void Manifest::queue_checkpoint(CheckpointQueue::Entry entry) {
+    queued_sequence_ = entry.checkpoint.flushed_sequence;
+    queue_.add_entry(std::move(entry), std::bind_front(&Manifest::is_capture_pending, this));
+}
+
+void Manifest::update_superseded_segments() {
+    if (!local_runs_) return;
+    std::optional<RunList> earlier_runs;
+    if (const auto& durable_runs = committed_runs_ ? committed_runs_ : inherited_durable_runs_) {
+        earlier_runs = queue_.list_runs();
+        earlier_runs->insert(earlier_runs->end(), durable_runs->begin(), durable_runs->end());
+    }
+    if (superseded_segments_.update_segments(std::move(earlier_runs), *local_runs_)) live_set_changed_.notify_all();
 }
 
 Task<> Manifest::commit_durable_checkpoint(CheckpointQueue::Entry entry) {
     co_await log_.commit_checkpoint(entry.checkpoint, /*is_latest=*/queue_.is_empty());
     completed_commit_number_ = entry.commit_number;
     if (entry.runs) committed_runs_ = std::move(entry.runs);
+    inherited_durable_runs_.reset();
     committed_floor_ = entry.checkpoint.segment_floor;
     committed_checkpoint_ = std::move(entry.checkpoint);
     complete_captures();
@@ -487,8 +532,8 @@ Task<> Manifest::commit_durable_checkpoint(CheckpointQueue::Entry entry) {
 }
 
 void Manifest::abandon_segments(std::span<const SegmentId> ids) {
-    const std::vector<SegmentId> needed_ids =
-        list_live_segments(queue_.remove_optional_entries(std::bind_front(&Manifest::is_capture_pending, this)));
+    queue_.remove_optional_entries(std::bind_front(&Manifest::is_capture_pending, this));
+    const std::vector<SegmentId> needed_ids = list_live_segments(queue_.list_runs());
     for (const SegmentId id : ids) {
         if (!std::ranges::binary_search(needed_ids, id) && !uploader_.is_uploading(id))
             jobs_.get_upload_backlog()->remove_segment(id);
@@ -496,9 +541,15 @@ void Manifest::abandon_segments(std::span<const SegmentId> ids) {
     commit_requested_.notify_all();
 }
 
-void Manifest::capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) {
-    captures_.emplace(sequence, Capture{std::move(on_capture), jobs_.get_version_tree()});
+CaptureId Manifest::capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) {
+    const CaptureId id = ++last_capture_id_;
+    captures_.emplace(sequence, Capture{id, std::move(on_capture), jobs_.get_version_tree()});
     complete_captures();
+    return id;
+}
+
+void Manifest::cancel_capture(CaptureId id) {
+    std::erase_if(captures_, [id](const auto& entry) { return entry.second.id == id; });
 }
 
 bool Manifest::is_capture_pending(Sequence sequence) const {
@@ -506,7 +557,7 @@ bool Manifest::is_capture_pending(Sequence sequence) const {
 }
 
 std::shared_ptr<const VersionTree> Manifest::get_pruning_tree(Sequence sequence) const {
-    const auto capture = captures_.lower_bound(sequence);
+    const auto capture = captures_.lower_bound(std::max(sequence, queued_sequence_ + 1));
     return capture == captures_.end() ? jobs_.get_version_tree() : capture->second.version_tree;
 }
 

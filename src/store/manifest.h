@@ -8,6 +8,7 @@
 #include "store/current_runs.h"
 #include "store/run_merger.h"
 #include "store/segment_uploader.h"
+#include "store/superseded_segments.h"
 
 namespace vdarray {
 
@@ -100,10 +101,11 @@ public:
     // See StoreStatus. Counts every segment of the runs that are not loaded.
     uint64_t get_plaintext_bytes() const;
     // Calls `on_capture` once the committed checkpoint ends at `sequence`. No commit may skip a pending capture.
-    void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture);
+    CaptureId capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture);
+    void cancel_capture(CaptureId id);
     bool is_capture_pending(Sequence sequence) const;
     // Returns the tree by which the records up to `sequence` may be pruned. A pending capture needs the datasets that
-    // existed when it was requested.
+    // existed when it was requested, until the runs of its checkpoint are fixed.
     std::shared_ptr<const VersionTree> get_pruning_tree(Sequence sequence = 0) const;
 
     // The remaining methods require is_open().
@@ -131,6 +133,17 @@ public:
     std::shared_ptr<const RunList> get_local_runs() const { return local_runs_; }
     SegmentId get_local_segment_floor() const { return local_floor_; }
     Future<> wait_for_local_commit() { return committed_locally_.wait(); }
+    // The drives keep these beside the segments of get_local_runs().
+    const SupersededSegments& get_superseded_segments() const { return superseded_segments_; }
+    // Resumes when the local runs, their floor or the superseded segments have changed.
+    Future<> wait_for_live_set_change() { return live_set_changed_.wait(); }
+    // True unless the drives may drop the segment, which the local checkpoint must omit.
+    bool is_local_copy_needed(SegmentId id) const {
+        return superseded_segments_.may_contain_segment(id) || jobs_.get_upload_backlog()->contains_segment(id);
+    }
+    // Call once, with the runs with which the manifest has opened. Returns the segments that only an inherited durable
+    // checkpoint has, once its footers are loaded, or none if it is replaced first.
+    Task<SegmentList> load_durable_runs(std::shared_ptr<const RunList> opened_runs);
     // Cancels the uploads of those of `ids` that no capture needs. The local checkpoint must omit `ids`.
     void abandon_segments(std::span<const SegmentId> ids);
     SegmentId get_committed_segment_floor() const { return committed_floor_; }
@@ -138,6 +151,7 @@ public:
 
 private:
     struct Capture {
+        CaptureId id = 0;
         Callback<CapturedCheckpoint> on_capture;
         std::shared_ptr<const VersionTree> version_tree;
     };
@@ -156,6 +170,9 @@ private:
     Task<> commit_checkpoints();
     Task<> commit_durable_checkpoint(CheckpointQueue::Entry entry);
     void complete_captures();
+    void queue_checkpoint(CheckpointQueue::Entry entry);
+    // Requires that no checkpoint is being committed.
+    void update_superseded_segments();
 
     StoreLog& log_;
     JobRunner& jobs_;
@@ -175,17 +192,23 @@ private:
     uint64_t local_commit_number_ = 0;
     uint64_t completed_commit_number_ = 0;
     CheckpointQueue queue_;
+    Sequence queued_sequence_;  // Of the last entry that `queue_` has had.
     std::shared_ptr<const RunList> committed_runs_;
+    // Those of an inherited durable checkpoint, once they are loaded and while `committed_runs_` is null.
+    std::shared_ptr<const RunList> inherited_durable_runs_;
+    SupersededSegments superseded_segments_;
     SegmentId committed_floor_;
     std::shared_ptr<const RunList> local_runs_;
     SegmentId local_floor_;
     Checkpoint committed_checkpoint_;
     std::multimap<Sequence, Capture> captures_;
+    CaptureId last_capture_id_ = 0;
     std::function<void(const Run&)> flush_observer_;
     Condition changed_;
     Condition commit_requested_;  // Also notified by each upload.
     Condition committed_locally_;
     Condition committed_;
+    Condition live_set_changed_;
     SegmentUploader uploader_;
     TaskScope returns_;  // At most one task.
     TaskScope scope_;

@@ -123,7 +123,7 @@ void SegmentDeleter::release_dead_segments() {
     if (unuploaded_bytes > kMaxDeadBacklogShare * manifest_.get_usage().stored_bytes && !log_.is_nearly_full())
         manifest_.abandon_segments(unuploaded_ids);
     const size_t released_count = std::erase_if(dead_segments_, [&](const SegmentUsage& segment) {
-        if (backlog.contains_segment(segment.id)) return false;
+        if (manifest_.is_local_copy_needed(segment.id)) return false;
         local_bytes_.add_segment_bytes(jobs_.get_address().get_drive_groups(segment.id),
                                        -int64_t{segment.stored_bytes});
         released_segments_.push_back({.id = segment.id});

@@ -14,7 +14,7 @@ namespace vdarray {
 // holds that the catalog lacks, so a search for them precedes each deletion. Drives also drop a segment that a restore
 // point retains. Its id is remembered, because it is deleted seconds later, and a sweep lists the whole shard.
 //
-// The local copies need only the local checkpoint, so the drives drop them earlier, by the live set.
+// The local copies do not wait for the root copy, so the drives drop them earlier, by the live set.
 class SegmentDeleter {
 public:
     SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
@@ -25,7 +25,7 @@ public:
     Task<> sweep_orphans();
     void request_sweep() { sweep_request_.set_value(); }
     void retry_retained_deletions();
-    // Frees the local copies of the segments that only the durable checkpoint needs. Call it periodically.
+    // Frees the local copies that the manifest no longer needs. Call it periodically.
     void release_dead_segments();
     // Returns once every segment that the manifest omits now is deleted, or held.
     Task<> delete_unreferenced_segments();
@@ -66,7 +66,7 @@ private:
     DriveGroupBytes local_bytes_;  // Of the scheduled segments that are not dropped yet.
     uint64_t dropped_bytes_ = 0;
     Duration last_duration_{};
-    // The local checkpoint omits these two, but the durable one may not.
+    // The local checkpoint omits these two.
     std::vector<SegmentUsage> dead_segments_;      // Still on the local disks.
     std::vector<SegmentUsage> released_segments_;  // No longer there.
     bool is_deleting_released_segments_ = false;

@@ -65,12 +65,14 @@ public:
     Generation get_generation() const override { return buffer_.get_generation(); }
     std::vector<SnapshotUsage> get_snapshot_usages() const override { return volume_usage_.get_snapshot_usages(); }
     void request_flush() override { flusher_.request_flush(applied_sequence_); }
-    void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) override {
+    CaptureId capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) override {
         ASSERT_INVARIANT(sequence >= applied_sequence_, "sequence={} is below applied_sequence={}", sequence,
                          applied_sequence_);
-        manifest_.capture_checkpoint(sequence, std::move(on_capture));
+        const CaptureId id = manifest_.capture_checkpoint(sequence, std::move(on_capture));
         if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
+        return id;
     }
+    void cancel_capture(CaptureId id) override { manifest_.cancel_capture(id); }
     void retry_retained_deletions() override { deleter_.retry_retained_deletions(); }
     void request_orphan_sweep() override { deleter_.request_sweep(); }
     Task<> wait_until_plaintext_is_deleted() override {
@@ -113,6 +115,7 @@ public:
         status.usage.outage_bytes = buffer_.get_outage_bytes();
         status.usage.deferred_bytes = buffer_.get_size() - buffer_.get_flushable_size();
         status.unuploaded_bytes = flusher_.get_local_bytes();
+        status.has_local_checkpoint = manifest_.has_local_checkpoint();
         const Instant now = scope_.get_executor().get_time();
         Instant oldest_time = std::min(now, flusher_.get_oldest_local_time());
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty())
@@ -147,11 +150,18 @@ private:
             std::lerp(share * total_map_cache_size_, equal_map_cache_size_, kEqualMapCacheFraction));
     }
 
+    // They count as stored until the durable checkpoint omits them too.
+    Task<> delete_inherited_segments(std::shared_ptr<const RunList> opened_runs) {
+        SegmentList segments = co_await manifest_.load_durable_runs(std::move(opened_runs));
+        if (!segments.empty()) deleter_.schedule_deletion(std::move(segments));
+    }
+
     Task<> run_background_work() {
         co_await replay_.wait_for_headers();
         manifest_.start_commits();
         flusher_.start_flushing();
         co_await manifest_.wait_until_open();
+        scope_.spawn(delete_inherited_segments(manifest_.get_runs()));
         compactor_.start_compacting();
         co_await manifest_.wait_until_loaded();
         co_await deleter_.sweep_orphans();

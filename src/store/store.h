@@ -65,6 +65,8 @@ struct BackgroundThread {
     BulkLogReader* log_reader = nullptr;
 };
 
+using CaptureId = uint64_t;
+
 struct CapturedCheckpoint {
     Checkpoint checkpoint;
     // Returns its segments in ascending order, or nullopt if a footer is not loaded. Any thread may call it.
@@ -82,6 +84,7 @@ struct StoreStatus {
     uint64_t snapshot_bytes = 0;       // The stored bytes of the blocks that only snapshots see.
     ShardRedundancy redundancy;
     uint64_t plaintext_bytes = 0;  // The size of the segments that have a plaintext block, live or not.
+    bool has_local_checkpoint = false;
 };
 
 // The references outlive the store and its background tasks, except `log`, which outlives only the store.
@@ -136,7 +139,9 @@ public:
     // Flushes the records up to `sequence` apart from the later ones, none of which may have been applied. Calls
     // `on_capture`, possibly at once, with a durable checkpoint that ends there, before any of its segments is
     // deleted.
-    virtual void capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) = 0;
+    virtual CaptureId capture_checkpoint(Sequence sequence, Callback<CapturedCheckpoint> on_capture) = 0;
+    // Frees what only that capture needs. Does nothing if it is complete.
+    virtual void cancel_capture(CaptureId id) = 0;
     // Deletes the segments that were kept only because they were retained.
     virtual void retry_retained_deletions() = 0;
     // Deletes the segments that were kept only because they were held.

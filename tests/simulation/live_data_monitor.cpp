@@ -8,8 +8,6 @@ namespace {
 
 constexpr Duration kRemovalCheckInterval = 100ms;
 constexpr Duration kStatusCheckInterval = 1s;
-constexpr Duration kLiveSetDelay =
-    2s;  // From the last query that saw a local checkpoint to its last effect on a drive.
 // A drive lists a small prefix every 5 s, and scans a small local disk every 10 s.
 constexpr int kMaxHealthySampleCount = 14;
 
@@ -67,8 +65,6 @@ void LiveDataMonitor::record_object_change(const std::string& key, const Buffer*
     if (!strip) return;
     if (data == nullptr) {
         check_retention(*deleted_segments_.emplace(strip->array_id, strip->shard, strip->segment).first);
-        first_deletions_.try_emplace({strip->array_id, strip->shard, strip->segment}, context_.get_time(),
-                                     "object " + key);
         unchecked_shards_.insert(strip->shard);
         return record_removal(*strip, "object " + key);
     }
@@ -81,16 +77,6 @@ std::vector<StripKey> LiveDataMonitor::list_undeleted_strips() const {
     std::erase_if(
         keys, [this](const StripKey& key) { return first_removals_.contains({key.array_id, key.shard, key.segment}); });
     return keys;
-}
-
-const LiveDataMonitor::Removal* LiveDataMonitor::find_final_removal(const SegmentName& name) const {
-    const auto removal = first_removals_.find(name);
-    if (removal == first_removals_.end()) return nullptr;
-    const auto local_time = local_checkpoint_times_.find(std::get<ShardId>(name));
-    if (local_time == local_checkpoint_times_.end() || removal->second.first > local_time->second + kLiveSetDelay)
-        return &removal->second;
-    const auto deletion = first_deletions_.find(name);
-    return deletion == first_deletions_.end() ? nullptr : &deletion->second;
 }
 
 void LiveDataMonitor::record_file_removal(size_t drive, const std::string& name, const Buffer& data) {
@@ -119,7 +105,6 @@ Task<std::optional<std::vector<SegmentKeys>>> LiveDataMonitor::read_live_segment
     if (!roots.empty()) shards_with_local_checkpoint_.erase(shard);
     if (std::ranges::any_of(roots, [](const Root& root) { return root.local_checkpoint.has_value(); })) {
         shards_with_local_checkpoint_.insert(shard);
-        local_checkpoint_times_[shard] = context_.get_time();
     }
     // Of the 4 holders of a committed root, 2 can have an old device, so at most 1 may be silent.
     if (roots.size() < kDriveGroupSize - 1) co_return std::nullopt;
@@ -183,10 +168,11 @@ Task<> LiveDataMonitor::check_removals() {
             const std::optional<std::vector<SegmentKeys>> segments = co_await read_live_segments(shard);
             if (!segments) unchecked_shards_.insert(shard);
             for (const SegmentKeys& keys : segments.value_or(std::vector<SegmentKeys>())) {
-                const Removal* removal = find_final_removal({keys[0].array_id, shard, keys[0].segment});
-                if (removal == nullptr || removal->first >= query_time) continue;
-                context_.report_violation("live copies", fmt::format("{} is live, and was removed at {} ms",
-                                                                     removal->second, removal->first / 1ms));
+                const auto removal = first_removals_.find({keys[0].array_id, shard, keys[0].segment});
+                if (removal == first_removals_.end() || removal->second.first >= query_time) continue;
+                const auto& [time, description] = removal->second;
+                context_.report_violation("live copies",
+                                          fmt::format("{} is live, and was removed at {} ms", description, time / 1ms));
             }
         }
     }

@@ -10,7 +10,7 @@ namespace vdarray {
 
 // Checks throughout a run, against manifests that it reads from the drives' roots and its own archive of uploads:
 //   live copies      No node removes a valid local copy or an object of a live segment, or a strip that is not its own.
-//                    Around a local checkpoint, the segments of the durable one need only their objects.
+//                    A segment of the durable checkpoint is live, even if the local one omits it.
 //   retention        No node deletes an object of the newest restore point.
 //   truthful status  No controller reports `healthy` for long while a live strip lacks a copy.
 class LiveDataMonitor {
@@ -25,9 +25,9 @@ public:
     void stop_checks() { tasks_.cancel_all(); }
     // Also true if only a return to the durable checkpoint would make it live.
     bool may_be_live(const StripKey& key) const {
-        return find_final_removal({key.array_id, key.shard, key.segment}) == nullptr;
+        return !first_removals_.contains({key.array_id, key.shard, key.segment});
     }
-    // True if the last roots that were seen had one. Its drives can then drop strips of the durable checkpoint.
+    // True if the last roots that were seen had one.
     bool has_local_checkpoint(ShardId shard) const { return shards_with_local_checkpoint_.contains(shard); }
     bool is_in_newest_restore_point(const StripKey& key) const;
     // The uploaded strips of the segments of which no node has removed a copy.
@@ -41,8 +41,6 @@ private:
     using SegmentName = std::tuple<ArrayId, ShardId, SegmentId>;
     using Removal = std::pair<Duration, std::string>;  // The time and a description.
 
-    // Returns the first removal that implies that no checkpoint has the segment, or null.
-    const Removal* find_final_removal(const SegmentName& name) const;
     void record_file_removal(size_t drive, const std::string& name, const Buffer& data);
     void record_removal(const StripKey& key, const std::string& description);
     // Gives nullopt unless the result is at least as new as every manifest that was committed before the call.
@@ -59,8 +57,6 @@ private:
     DriveObserver& observer_;
     std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kWideSegmentWidth>> archive_;
     std::map<SegmentName, Removal> first_removals_;
-    std::map<SegmentName, Removal> first_deletions_;      // Of objects only.
-    std::map<ShardId, Duration> local_checkpoint_times_;  // When a root last had one.
     std::set<ShardId> shards_with_local_checkpoint_;
     std::vector<StripKey> uploaded_strips_;
     std::set<SegmentName> deleted_segments_;  // A node has deleted one of their objects.

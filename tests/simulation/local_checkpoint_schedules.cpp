@@ -93,6 +93,33 @@ void wipe_every_local_disk_in_a_power_cut(Script& script) {
     script.scenario.expect_recovery();
 }
 
+void lose_the_bucket_and_the_backlog_after_collection(Script& script, bool has_takeover) {
+    Scenario& scenario = script.scenario;
+    std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
+    write_both_ranges(script);
+    script.wait_for(10s);
+    script.set_bucket_reachable(false);
+    const double initial_pass_count = sum_controller_counters(scenario, "store_collection_passes_total");
+    for (int count = 0; count < 6; ++count) {
+        if (has_takeover && count == 3) script.crash_controller(0);
+        script.write(script.connect(1));
+        script.wait_for(6s);
+    }
+    if (sum_controller_counters(scenario, "store_collection_passes_total") < initial_pass_count + 2)
+        script.context.abort_run("schedule", "collection did not run during the outage");
+    script.cut_power();
+    for (SimulatedDrive& drive : scenario.array.drives | std::views::take(3)) {
+        std::erase_if(drive.directory.files, [&](const auto& file) {
+            return !objects.contains(format_object_key(parse_file_name(file.first).value()));
+        });
+    }
+    std::erase_if(objects, [](const auto& object) { return parse_object_key(object.first).has_value(); });
+    script.set_bucket_reachable(true);
+    script.injector.heal_all();
+    script.wait_for(20s);
+    scenario.read_back_volumes();
+}
+
 void take_over_a_local_checkpoint(Script& script) {
     build_local_checkpoint(script);
     script.crash_controller(0);

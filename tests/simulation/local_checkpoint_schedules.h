@@ -13,6 +13,8 @@ void build_local_checkpoint(Script& script);
 void expect_reads_without_bucket(Script& script, ControllerIndex controller);
 
 void wipe_every_local_disk_in_a_power_cut(Script& script);
+// Range 1 is written only before the outage. With `has_takeover`, a second owner continues to collect garbage.
+void lose_the_bucket_and_the_backlog_after_collection(Script& script, bool has_takeover);
 void take_over_a_local_checkpoint(Script& script);
 
 // Under load, each bucket outage coincides with losses of local disks, drives, a controller or the power.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "catalog/snapshot_edits.h"
 #include "simulation/local_checkpoint_schedules.h"
 #include "simulation/restore_checks.h"
 
@@ -13,15 +14,38 @@ protected:
         return GetParam() == kWideSegmentWidth ? add_wide_segments(std::move(options)) : options;
     }
 
-    static void run_steps(std::function<void(Script&)> steps, Duration flush_age = 100ms) {
-        const RunOptions options = make_run_options(
+    static void run_steps(
+        std::function<void(Script&)> steps, Duration flush_age = 100ms,
+        RunContext::TunablesEditor edit_tunables = [](Tunables&) {}) {
+        RunOptions options = make_run_options(
             {.steps = std::move(steps), .drive_group_count = GetParam() / kDriveGroupSize, .flush_age = flush_age});
+        options.edit_tunables = [configure = options.edit_tunables, edit_tunables](Tunables& tunables) {
+            configure(tunables);
+            edit_tunables(tunables);
+        };
         for (uint64_t seed = 1; seed <= 3; ++seed)
             EXPECT_EQ(run_seed(seed, apply_width(options)).violation, std::nullopt) << "seed " << seed;
     }
 
     static double count_returns(Script& script) {
         return sum_controller_counters(script.scenario, "checkpoint_returns_total");
+    }
+
+    static SpaceUsage get_usage(Script& script) { return script.scenario.get_status(0).value().shards.at(0).usage; }
+
+    // Calls `step` before each of 12 overwrites, while a restore point waits for the bucket. Returns the usage after
+    // the first 3, and at the end.
+    static std::pair<SpaceUsage, SpaceUsage> overwrite_during_outage(Script& script, std::function<void(int)> step) {
+        build_local_checkpoint(script);
+        script.wait_for(10s);
+        SpaceUsage early_usage;
+        for (int round = 0; round < 12; ++round) {
+            step(round);
+            script.write(script.connect(0));
+            script.wait_for(8s);
+            if (round == 2) early_usage = get_usage(script);
+        }
+        return {early_usage, get_usage(script)};
     }
 
     static void expect_upload(Script& script) {
@@ -136,6 +160,70 @@ TEST_P(LocalCheckpointTest, SilentDamageBeyondParityReplaysTheLog) {
 
 TEST_P(LocalCheckpointTest, PowerCutThatWipesEveryLocalDiskLosesNothing) {
     run_steps(wipe_every_local_disk_in_a_power_cut);
+}
+
+TEST_P(LocalCheckpointTest, OldDataSurvivesAnEmptiedBucketAndALostBacklog) {
+    for (const bool has_takeover : {false, true})
+        run_steps([&](Script& script) { lose_the_bucket_and_the_backlog_after_collection(script, has_takeover); });
+}
+
+// LiveDataMonitor checks the strips of the durable checkpoint.
+TEST_P(LocalCheckpointTest, FullLocalDisksStopFlushAndKeepTheDurableCheckpoint) {
+    static constexpr uint64_t kDataSize = 2 * kMiB;
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        const auto overwrite_data = [&] {
+            const uint64_t end_offset = connection->get_volume().size_bytes;
+            for (uint64_t offset = end_offset - kDataSize; offset < end_offset; offset += kMaxRecordPayload) {
+                const auto reply = connection->submit({BlockOperation::kWrite, offset, kMaxRecordPayload});
+                EXPECT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, kProgressTimeout));
+                script.wait_for(200ms);
+            }
+            script.wait_for(10s);
+        };
+        overwrite_data();
+        script.set_bucket_reachable(false);
+        for (int count = 0; count < 2; ++count) overwrite_data();
+        EXPECT_GT(get_usage(script).unflushed_bytes, 0);
+        expect_reads_without_bucket(script, 0);
+        expect_upload(script);
+    };
+    run_steps(steps, 1s, [](Tunables& tunables) {
+        tunables.workload.active_size = kDataSize;
+        tunables.config.store.strip_size = 16 * kKiB;
+        tunables.config.drive.data_capacity = kDataSize * 7 / 4 / (GetParam() - kParityStripCount);
+    });
+}
+
+TEST_P(LocalCheckpointTest, SnapshotsOfAnotherVolumeKeepNoBlocksWhileARestorePointIsPending) {
+    run_steps([](Script& script) {
+        VolumeAdmin& admin = script.scenario.admin;
+        const VolumeId id = script.context.try_run_task(admin.create_volume(), 10s).value()->get_record().volume.id;
+        const auto [early_usage, usage] = overwrite_during_outage(script, [&](int round) {
+            const CatalogUpdate add_snapshot = [id, round](Catalog& catalog) {
+                return request_snapshot(catalog, fmt::format("snapshot{}", round), {id}, /*time_ms=*/0);
+            };
+            EXPECT_TRUE(script.context.try_run_task(admin.update_catalog(add_snapshot), 10s));
+            script.wait_for(1s);
+        });
+        EXPECT_LT(usage.live_bytes, early_usage.live_bytes * 3 / 2);
+        expect_upload(script);
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    });
+}
+
+TEST_P(LocalCheckpointTest, ReleasedPendingHoldsKeepNoSegments) {
+    run_steps([](Script& script) {
+        VolumeAdmin& admin = script.scenario.admin;
+        const auto [early_usage, usage] = overwrite_during_outage(script, [&](int round) {
+            const std::string name = fmt::format("hold{}", round);
+            EXPECT_TRUE(script.context.try_run_task(admin.request_hold(name), 10s));
+            script.wait_for(2s);
+            script.context.try_run_task(admin.release_hold(name), 1s);  // Its removal needs the bucket.
+        });
+        EXPECT_LT(usage.stored_bytes, early_usage.stored_bytes * 3 / 2);
+        expect_upload(script);
+    });
 }
 
 TEST_P(LocalCheckpointTest, RandomFaultsDuringOutagesLoseNothing) {

@@ -159,9 +159,12 @@ void delay_the_reply_of_an_evicted_drive(Script& script) {
     SimulatedArray& array = script.scenario.array;
     RecordedConnection* connection = script.connect(0);
     array.drives[0].directory.error = absl::InternalError("injected local disk error");
+    script.write(connection, 1);  // Its flush reveals the error.
     if (!script.context.wait_until([&] { return !array.get_catalog()->topology.evicted_drives.empty(); },
                                    kReplacementTimeout))
         script.context.abort_run("schedule", "drive 0 is not evicted");
+    auto& denials = script.context.simulation.get_bucket().faults.denials;
+    denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_strips_prefix(script.scenario.array_id)});
     const Script::Drives other_drives = {4, 5, 6};
     const FaultId partition = script.partition(0, other_drives, LinkDirection::kOutbound);
     array.drives[0].device.latency = {.minimum = 300ms, .maximum = 300ms};
@@ -170,11 +173,11 @@ void delay_the_reply_of_an_evicted_drive(Script& script) {
     for (const size_t index : other_drives)
         script.context.network.reset_connections(array.controllers[0].get_host(), array.drives[index].get_host());
     script.injector.heal(partition);
-    expect_slot_generation(script.scenario, 0, 1);
     script.wait_for(1s);
     script.crash_controller(0);
     script.restart_drives({1, 2}, LogDamage::kBlank);
     script.wait_for(2s);
+    denials.clear();
     script.injector.heal_all();
     script.scenario.read_back_volumes();
 }

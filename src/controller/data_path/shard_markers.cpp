@@ -87,10 +87,10 @@ void ShardMarkers::order_marker(const MarkerRequest& request, Sequence appended_
     // A leader replaces only a marker that it has abandoned, but knows nothing of its predecessor's.
     if (request.hold_id == kNoHold && markers_.contains(kNoHold) && markers_.at(kNoHold)->id.view != request.id.view)
         inherited_checkpoint_ = options_.log.get_root().reported_checkpoint;
-    markers_[request.hold_id] = std::make_unique<Marker>(options_.reader.runtime.executor, request.id);
+    markers_[request.hold_id] = std::make_unique<Marker>(options_.reader.runtime.executor, options_.store, request.id);
     markers_[request.hold_id]->catalog = options_.catalog;
     options_.gate.close(appended_sequence, request.gate_timeout);
-    options_.store.capture_checkpoint(
+    markers_[request.hold_id]->capture_id = options_.store.capture_checkpoint(
         appended_sequence, std::bind_front(&ShardMarkers::record_capture, this, request.hold_id, request.id));
 }
 

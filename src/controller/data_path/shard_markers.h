@@ -35,11 +35,15 @@ public:
 
 private:
     struct Marker {
-        Marker(Executor& executor, RestorePointId id) : id(id), tasks(executor), audits(executor) {}
+        Marker(Executor& executor, Store& store, RestorePointId id)
+            : store(store), id(id), tasks(executor), audits(executor) {}
+        ~Marker() { store.cancel_capture(capture_id); }
 
         bool contains_segment(const SegmentId& segment) const;
 
+        Store& store;
         const RestorePointId id;
+        CaptureId capture_id = 0;
         std::shared_ptr<const Catalog> catalog;  // When the marker was ordered. Null once `root` is set.
         std::optional<Root> root;                // With the checkpoint at the marker, once that is committed.
         SegmentId max_segment_id;
