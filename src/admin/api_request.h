@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "admin/json.h"
+#include "catalog/admin_token.h"
 #include "common/status.h"
 
 namespace vdarray {
@@ -25,6 +26,7 @@ struct ApiRequest {
     std::optional<uint64_t> base_version;           // From kBaseVersionHeader.
     std::optional<uint64_t> base_status_id;         // From kBaseStatusHeader.
     std::optional<uint64_t> id;                     // From the query: the expected id of the object that `name` names.
+    std::optional<TokenDigest> token_digest;        // Of the named token of `user`.
 };
 
 // Leaves `value` unchanged if the field is absent.

@@ -4,14 +4,21 @@
 
 namespace vdarray {
 
+CatalogUpdate add_request_checks(const ApiRequest& request, CatalogUpdate update, ChangeScope scope) {
+    return [update = std::move(update), scope = std::move(scope), base_version = request.base_version,
+            user = request.user, digest = request.token_digest](Catalog& edited) {
+        const auto token = edited.tokens.find(user);
+        if (digest && (token == edited.tokens.end() || token->second.digest != *digest))
+            return make_error(StatusCode::kUnauthenticated, "token {} has been revoked; nothing was changed", user);
+        RETURN_IF_ERROR(record_name_changes(edited, scope, base_version));
+        return update(edited);
+    };
+}
+
 Result<CatalogSnapshot> change_catalog(BlockingController& controller, const ApiRequest& request, CatalogUpdate update,
                                        std::optional<ChangeScope> scope) {
     if (!scope) scope = make_resource_scope({request.name});
-    return controller.update_catalog(
-        [update = std::move(update), scope = *std::move(scope), base_version = request.base_version](Catalog& edited) {
-            RETURN_IF_ERROR(record_name_changes(edited, scope, base_version));
-            return update(edited);
-        });
+    return controller.update_catalog(add_request_checks(request, std::move(update), *std::move(scope)));
 }
 
 Result<CatalogSnapshot> change_and_enforce_catalog(BlockingController& controller, const ApiRequest& request,

@@ -7,6 +7,8 @@
 
 namespace vdarray {
 
+// Returns `update`, which then fails if the request's token is revoked or its base version is outdated at that moment.
+CatalogUpdate add_request_checks(const ApiRequest& request, CatalogUpdate update, ChangeScope scope);
 // Applies `update` unless the request is outdated: see record_name_changes. The default scope is `request.name`.
 Result<CatalogSnapshot> change_catalog(BlockingController& controller, const ApiRequest& request, CatalogUpdate update,
                                        std::optional<ChangeScope> scope = std::nullopt);

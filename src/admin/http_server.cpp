@@ -267,6 +267,7 @@ Status HttpServer::admit_change(const httplib::Request& request, const Route& ro
     const Result<AdminUser> user = authenticate(request);
     RETURN_IF_ERROR(user.status());
     arguments.user = user->name;
+    arguments.token_digest = user->token_digest;
     const Result<Json> body = parse_body(request);
     if (body.ok()) arguments.body = *body;
     RETURN_IF_ERROR(authorize_change(*user, request.method + ' ' + route.path, arguments.body));

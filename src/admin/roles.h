@@ -1,6 +1,8 @@
 // The changes that each role of an admin token permits. Every role permits every GET.
 #pragma once
 
+#include <optional>
+
 #include "admin/json.h"
 #include "catalog/admin_token.h"
 #include "common/status.h"
@@ -10,6 +12,7 @@ namespace vdarray {
 struct AdminUser {
     std::string name;
     AdminRole role = AdminRole::kReadOnly;
+    std::optional<TokenDigest> token_digest;  // Absent for the built-in token.
 };
 
 std::string_view get_name(AdminRole role);

@@ -172,12 +172,12 @@ Result<Json> create_snapshot(BlockingController& controller, const ApiRequest& r
         const Result<std::vector<VolumeId>> ids = resolve_selection(updated, *selection);
         RETURN_IF_ERROR(ids.status());
         if (!ids->empty()) *first_volume = ids->front();
-        RETURN_IF_ERROR(check_snapshot_is_new(updated, name, *ids, *lock_seconds != 0, *labels));
+        RETURN_IF_ERROR(check_snapshot_is_new(updated, name, *ids, *lock_seconds, time_ms, *labels));
         RETURN_IF_ERROR(request_snapshot(updated, name, *ids, time_ms));
         const Generation generation = updated.snapshots.get_entries().back().generation;
         RETURN_IF_ERROR(change_snapshot_labels(updated, generation, *labels));
         if (!labels->empty()) RETURN_IF_ERROR(check_provisioned_size(updated, kSnapshotCatalogMargin));
-        return *lock_seconds == 0 ? Status() : lock_snapshot(updated, generation, time_ms + 1000 * *lock_seconds);
+        return *lock_seconds == 0 ? Status() : lock_snapshot(updated, generation, time_ms, *lock_seconds);
     };
     Result<CatalogSnapshot> catalog =
         change_catalog(controller, request, update, make_snapshot_scope(name, selection->names));
@@ -245,15 +245,7 @@ Result<Json> apply_deletion(BlockingController& controller, const ApiRequest& re
     RETURN_IF_ERROR(members.status());
     if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller, *members));
     const auto update = [names, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
-        const Result<std::vector<Volume>> current_members = get_named_members(updated, names);
-        RETURN_IF_ERROR(current_members.status());
-        std::set<VolumeDataset> datasets;
-        for (const Volume& member : *current_members) {
-            RETURN_IF_ERROR(check_is_unlocked(updated, member, time_ms));
-            datasets.insert(member.get_dataset());
-        }
-        delete_snapshot_members(updated, datasets);
-        return Status();
+        return delete_unlocked_snapshots(updated, names, time_ms);
     };
     catalog = change_catalog(controller, request, update, make_deletion_scope(names));
     RETURN_IF_ERROR(catalog.status());
@@ -272,16 +264,20 @@ Result<Json> delete_listed_snapshots(BlockingController& controller, const ApiRe
 }
 
 // A lock applies to every member of a snapshot and cannot be undone, so the name of one member is not enough.
-Status check_is_whole_snapshot(const Catalog& catalog, const std::vector<Volume>& members) {
-    const auto is_part = [&](const Snapshot& snapshot, VolumeId) {
-        return snapshot.generation == members.front().generation;
-    };
-    const std::vector<MemberReference> all_members = select_members(catalog, is_part);
-    if (all_members.size() == members.size()) return {};
+Status check_is_whole_snapshot(const Catalog& catalog, const std::string& name, const std::vector<Volume>& members) {
+    if (!SnapshotName::parse(name)) return {};
+    size_t member_count = 0;
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (!snapshot.is_active() || snapshot.generation != members.front().generation) continue;
+        member_count += std::ranges::count_if(snapshot.members, [&](const SnapshotMember& member) {
+            return !find_volume_entry(catalog, member.volume)->is_deleting;
+        });
+    }
+    if (member_count == members.size()) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "{} is part of a snapshot of {} volumes, and a lock prevents the deletion of all of them; add "
                       "--force to lock them all",
-                      members.front().name, all_members.size());
+                      members.front().name, member_count);
 }
 
 Result<Json> lock_named_snapshot(BlockingController& controller, const ApiRequest& request) {
@@ -289,15 +285,15 @@ Result<Json> lock_named_snapshot(BlockingController& controller, const ApiReques
     const Result<uint64_t> lock_seconds = read_seconds_field(request.body, "lock_seconds", kMaxLockSeconds);
     RETURN_IF_ERROR(lock_seconds.status());
     if (*lock_seconds == 0) return make_error(StatusCode::kInvalidArgument, "give lock_seconds");
-    const uint64_t end_time_ms = controller.get_unix_time_ms() + 1000 * *lock_seconds;
-    const auto update = [name = request.name, is_forced = request.is_forced, end_time_ms](Catalog& catalog) {
+    const uint64_t time_ms = controller.get_unix_time_ms();
+    const auto update = [name = request.name, is_forced = request.is_forced, time_ms, lock_seconds](Catalog& catalog) {
         const Result<std::vector<Volume>> members = get_snapshot_members(catalog, name);
         RETURN_IF_ERROR(members.status());
-        if (!is_forced) RETURN_IF_ERROR(check_is_whole_snapshot(catalog, *members));
-        return lock_snapshot(catalog, members->front().generation, end_time_ms);
+        if (!is_forced) RETURN_IF_ERROR(check_is_whole_snapshot(catalog, name, *members));
+        return lock_snapshot(catalog, members->front().generation, time_ms, *lock_seconds);
     };
     RETURN_IF_ERROR(change_catalog(controller, request, update, make_snapshot_scope(request.name)).status());
-    return Json{{"lock_end_time", format_unix_time(end_time_ms)}};
+    return Json{{"lock_end_time", format_unix_time(time_ms + 1000 * *lock_seconds)}};
 }
 
 Result<Json> list_schedules(BlockingController& controller, const ApiRequest& /*request*/) {

@@ -129,7 +129,7 @@ Result<std::optional<AdminUser>> find_token_user(BlockingController& controller,
     for (const auto& [name, stored] : catalog->tokens) {
         if (stored.digest != digest) continue;
         if (stored.expiry_time_ms == 0 || controller.get_unix_time_ms() < stored.expiry_time_ms)
-            return AdminUser{name, stored.role};
+            return AdminUser{name, stored.role, digest};
         return make_error(StatusCode::kUnauthenticated, "token {} expired at {}; revoke it, and create a new one", name,
                           format_unix_time(stored.expiry_time_ms));
     }

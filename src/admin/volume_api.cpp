@@ -266,13 +266,14 @@ public:
         Json volumes = Json::array();
         for (const RecoverableVolume& deleted : (*catalog)->recoverable_volumes) {
             const Volume& volume = deleted.volume;
-            volumes.push_back({{"name", volume.name},
-                               {"id", volume.id},
-                               {"size_bytes", volume.size_bytes},
-                               {"stored_bytes", describe_volume(config_, status, **catalog, volume).at("stored_bytes")},
-                               {"snapshot_count", snapshot_counts[volume.id]},
-                               {"deletion_time", format_unix_time(deleted.deletion_time_ms)},
-                               {"remaining_seconds", (kRecoveryPeriod - deleted.age_minutes * 1min) / 1s}});
+            volumes.push_back(
+                {{"name", volume.name},
+                 {"id", volume.id},
+                 {"size_bytes", volume.size_bytes},
+                 {"stored_bytes", describe_volume(config_, status, **catalog, volume).at("stored_bytes")},
+                 {"snapshot_count", snapshot_counts[volume.id]},
+                 {"deletion_time", format_unix_time(deleted.deletion_time_ms)},
+                 {"remaining_seconds", std::max(0min, kRecoveryPeriod - deleted.age_minutes * 1min) / 1s}});
         }
         return volumes;
     }
@@ -286,11 +287,13 @@ public:
         const auto update = [name = request.name, id, new_name, released_bytes,
                              status = controller_.get_view().status](Catalog& catalog) {
             RETURN_IF_ERROR(check_undeletion_is_new(catalog, name, id, new_name));
+            const Catalog previous = catalog;
             RETURN_IF_ERROR(vdarray::undelete_volume(catalog, name, id, new_name));
-            *released_bytes = release_excess_reservation(catalog, catalog.find_volume(new_name)->id,
-                                                         make_pool_space(*status.config, status).capacity_bytes,
-                                                         std::bind_front(get_used_bytes, std::cref(status)));
-            return Status();
+            const uint64_t capacity_bytes = make_pool_space(*status.config, status).capacity_bytes;
+            const auto get_bytes = std::bind_front(get_used_bytes, std::cref(status));
+            *released_bytes =
+                release_excess_reservation(catalog, catalog.find_volume(new_name)->id, capacity_bytes, get_bytes);
+            return check_undeletion_keeps_reservations(catalog, previous, name, capacity_bytes, get_bytes);
         };
         Result<Json> volume =
             update_and_describe_volume(request, new_name, make_resource_scope({request.name, new_name}), update);
@@ -302,7 +305,8 @@ public:
         std::optional<uint64_t> id;
         RETURN_IF_ERROR(request.check_parameter_names({"id"}));
         RETURN_IF_ERROR(request.read_positive_parameter("id", kMaxAddressableVolumeId, id));
-        const auto update = [name = request.name, id, base_version = request.base_version](Catalog& catalog) {
+        const auto update = [name = request.name, id, base_version = request.base_version,
+                             time_ms = controller_.get_unix_time_ms()](Catalog& catalog) {
             const Result<const RecoverableVolume*> deleted = get_recoverable_volume(catalog, name, id);
             // A volume that has not been deleted is not in the requested state.
             const Volume* existing = catalog.find_volume(name);
@@ -311,6 +315,7 @@ public:
             RETURN_IF_ERROR(mark_absence_as_applied(deleted.status()));
             if (!id) RETURN_IF_ERROR(check_purge_is_unambiguous(catalog, name));
             RETURN_IF_ERROR(check_deletion_precondition(&(*deleted)->volume, base_version));
+            RETURN_IF_ERROR(check_is_unlocked(catalog, (*deleted)->volume, time_ms));
             purge_volume(catalog, (*deleted)->volume.id);
             return Status();
         };

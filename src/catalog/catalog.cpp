@@ -66,30 +66,15 @@ bool is_topology_well_formed(const Topology& topology, size_t shard_count) {
                                [&](const LogLocation& log) { return log.drive_group < drive_group_count; });
 }
 
-// Checks the values that are used as indexes or divisors. A restore takes them from the bucket.
-Status validate_catalog(const Catalog& catalog) {
-    const auto make_range_error = [&](std::string_view field) {
-        return make_error(StatusCode::kDataLoss, "the catalog with shard_count={} has a value out of range in {}",
-                          catalog.shard_count, field);
-    };
-    if (catalog.shard_count == 0 || catalog.shard_count > kMaxShardCount) return make_range_error("shard_count");
-    const auto is_in_range = [&](const Volume& volume) {
-        return volume.id <= kMaxAddressableVolumeId && volume.shard < catalog.shard_count &&
-               volume.size_bytes <= kMaxAddressableVolumeSize;
-    };
-    for (const auto& [id, volume] : catalog.volumes) {
-        if (volume.id != id || !is_in_range(volume)) return make_range_error("volumes");
+// VersionTree needs the origin of every derived branch, and each origin before the branches that derive from it.
+bool are_branches_well_formed(const Catalog& catalog) {
+    const std::map<BranchId, VolumeDataset>& origins = catalog.branches.origins;
+    const auto is_known = [&](BranchId id) { return id < kFirstDerivedBranchId || origins.contains(id); };
+    for (const auto& [id, origin] : origins) {
+        if (id < kFirstDerivedBranchId || origin.branch >= id || !is_known(origin.branch)) return false;
     }
-    for (const auto& [id, snapshot] : catalog.granted_snapshots) {
-        if (snapshot.id != id || !is_in_range(snapshot)) return make_range_error("granted_snapshots");
-    }
-    if (!std::ranges::all_of(catalog.recoverable_volumes, is_in_range, &RecoverableVolume::volume))
-        return make_range_error("recoverable_volumes");
-    if (catalog.snapshots.is_malformed()) return make_range_error("snapshots");
-    for (const DeletedVolume& volume : catalog.recent_deletions) {
-        if (volume.shard >= catalog.shard_count) return make_range_error("recent_deletions");
-    }
-    return is_topology_well_formed(catalog.topology, catalog.shard_count) ? Status() : make_range_error("topology");
+    return std::ranges::all_of(catalog.list_datasets(),
+                               [&](const OwnedDataset& owned) { return is_known(owned.dataset.branch); });
 }
 
 void convert_hold_id_limits(Catalog& catalog) {
@@ -128,6 +113,33 @@ Status make_read_only_catalog_error(std::string_view cause) {
 
 bool is_read_only_catalog_error(const Status& status) {
     return absl::IsUnavailable(status) && get_message(status).starts_with(kReadOnlyErrorPrefix);
+}
+
+// Checks the values that are used as indexes or divisors. A restore takes them from the bucket.
+Status validate_catalog(const Catalog& catalog) {
+    const auto make_range_error = [&](std::string_view field) {
+        return make_error(StatusCode::kDataLoss, "the catalog with shard_count={} has a value out of range in {}",
+                          catalog.shard_count, field);
+    };
+    if (catalog.shard_count == 0 || catalog.shard_count > kMaxShardCount) return make_range_error("shard_count");
+    const auto is_in_range = [&](const Volume& volume) {
+        return volume.id <= kMaxAddressableVolumeId && volume.shard < catalog.shard_count &&
+               volume.size_bytes <= kMaxAddressableVolumeSize;
+    };
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (volume.id != id || !is_in_range(volume)) return make_range_error("volumes");
+    }
+    for (const auto& [id, snapshot] : catalog.granted_snapshots) {
+        if (snapshot.id != id || !is_in_range(snapshot)) return make_range_error("granted_snapshots");
+    }
+    if (!std::ranges::all_of(catalog.recoverable_volumes, is_in_range, &RecoverableVolume::volume))
+        return make_range_error("recoverable_volumes");
+    if (catalog.snapshots.is_malformed()) return make_range_error("snapshots");
+    if (!are_branches_well_formed(catalog)) return make_range_error("branches");
+    for (const DeletedVolume& volume : catalog.recent_deletions) {
+        if (volume.shard >= catalog.shard_count) return make_range_error("recent_deletions");
+    }
+    return is_topology_well_formed(catalog.topology, catalog.shard_count) ? Status() : make_range_error("topology");
 }
 
 Bytes encode_catalog(const Catalog& catalog) {

@@ -261,6 +261,10 @@ struct Catalog {
     bool is_reclaiming_space = false;                              // The space of purged volumes may not be free yet.
     std::map<std::string, SpaceLimits> volume_group_space_limits;  // An entry outlives the members of its volume group.
     std::map<VolumeId, PersistentReservation> persistent_reservations;  // Of the volumes that have had a registrant.
+    // From kSecondFeatureVersion: the DriveCapacity of the recoverable volumes, or 0. See is_capacity_lowered().
+    uint64_t drive_capacity_bytes = 0;
+    // From kSecondFeatureVersion: by the end time of a lock that list_future_locks() has, the running time since then.
+    std::map<uint64_t, uint64_t> future_lock_ages_ms;
     // Not stored. CatalogService sets it in each catalog that it publishes.
     std::shared_ptr<const VersionTree> version_tree;
 
@@ -299,8 +303,10 @@ struct Catalog {
     Volume describe_member(const Snapshot& snapshot, const Volume& source) const;
     // Every head and snapshot whose blocks the shards must keep.
     std::vector<OwnedDataset> list_datasets() const;
-    // While true, a write to a full array waits instead of failing.
-    bool can_reclaim_space() const { return is_reclaiming_space || !recoverable_volumes.empty(); }
+    // While true, a write to a full array waits instead of failing. `locked_count` recoverable volumes have a lock.
+    bool can_reclaim_space(size_t locked_count = 0) const {
+        return is_reclaiming_space || recoverable_volumes.size() > locked_count;
+    }
     // A host with a loopback address that is not registered under its NQN sees every volume.
     HostAccess resolve_host_access(const HostIdentity& identity) const;
     HostAccess resolve_host_key(const HostKey& key) const;
@@ -313,7 +319,7 @@ struct Catalog {
                           min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions,
                           volume_creator_ids, tokens, event_log, branches, snapshots, granted_snapshots, schedules,
                           recoverable_volumes, is_reclaiming_space, encryption, volume_group_space_limits,
-                          feature_version, persistent_reservations)
+                          feature_version, persistent_reservations, drive_capacity_bytes, future_lock_ages_ms)
 };
 
 // The parts of VOLUME@SNAPSHOT.
@@ -334,6 +340,8 @@ std::string get_bucket_location(const Config& config);
 Status make_read_only_catalog_error(std::string_view cause);
 bool is_read_only_catalog_error(const Status& status);
 
+// Gives kDataLoss if no controller could load the stored form of `catalog`.
+Status validate_catalog(const Catalog& catalog);
 // The stored form, which has a format version.
 Bytes encode_catalog(const Catalog& catalog);
 Result<Catalog> decode_catalog(ByteSpan bytes);

@@ -22,6 +22,12 @@ bool is_clone_of(const Catalog& catalog, const Volume& volume, const std::string
     return !snapshot || snapshot->generation == volume.origin_generation;
 }
 
+// A lock of release 0.6 began with the request, shortly before the creation time.
+bool has_requested_lock(const Snapshot& snapshot, uint64_t lock_seconds, uint64_t time_ms) {
+    return lock_seconds == 0 || (snapshot.lock_end_time_ms > time_ms &&
+                                 snapshot.lock_end_time_ms > snapshot.creation_time_ms + 1000 * (lock_seconds - 1));
+}
+
 }  // namespace
 
 Status check_volumes_are_new(const Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
@@ -89,9 +95,10 @@ Status check_undeletion_is_new(const Catalog& catalog, const std::string& name, 
 }
 
 Status check_snapshot_is_new(const Catalog& catalog, const std::string& name, const std::vector<VolumeId>& volumes,
-                             bool is_locked, const LabelChanges& labels) {
+                             uint64_t lock_seconds, uint64_t time_ms, const LabelChanges& labels) {
     const Snapshot* snapshot = volumes.empty() ? nullptr : find_requested_snapshot(catalog, volumes.front(), name);
-    if (snapshot == nullptr || (is_locked && snapshot->lock_end_time_ms == 0) || !has_labels(snapshot->labels, labels))
+    if (snapshot == nullptr || !has_requested_lock(*snapshot, lock_seconds, time_ms) ||
+        !has_labels(snapshot->labels, labels))
         return {};
     if (!std::ranges::all_of(volumes, [&](VolumeId id) { return snapshot->find_member(id) != nullptr; })) return {};
     return make_repetition_error(fmt::format("snapshot {}@{}", catalog.volumes.at(volumes.front()).name, name));

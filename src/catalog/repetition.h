@@ -19,7 +19,7 @@ Status check_undeletion_is_new(const Catalog& catalog, const std::string& name, 
                                const std::string& new_name);
 // `volumes` is ascending.
 Status check_snapshot_is_new(const Catalog& catalog, const std::string& name, const std::vector<VolumeId>& volumes,
-                             bool is_locked, const LabelChanges& labels);
+                             uint64_t lock_seconds, uint64_t time_ms, const LabelChanges& labels);
 Status check_host_is_new(const Catalog& catalog, const std::string& name, const std::string& nqn,
                          const std::vector<std::string>& addresses, bool allows_multi_conn, const LabelChanges& labels);
 

@@ -70,7 +70,8 @@ SnapshotTable::SnapshotTable(std::vector<Snapshot> snapshots) {
                                            compressed.size()));
     set_contents({.snapshots = std::move(snapshots),
                   .uncompressed_size = static_cast<uint32_t>(columns.size()),
-                  .compressed_bytes = std::move(compressed)});
+                  .compressed_bytes = std::move(compressed),
+                  .is_malformed = columns.size() > kMaxUncompressedSize});
 }
 
 void SnapshotTable::decode_contents(Contents contents) {

@@ -62,7 +62,7 @@ public:
     size_t get_member_count() const { return contents_->member_count; }
     size_t get_encoded_size() const { return contents_->compressed_bytes.size(); }
     size_t get_uncompressed_size() const { return contents_->uncompressed_size; }
-    // True if it was decoded from invalid input. It is then empty.
+    // True if it is too large to decode, or was decoded from invalid input. In the second case it is empty.
     bool is_malformed() const { return contents_->is_malformed; }
 
     void visit_fields(auto&& visitor) const { visitor(contents_->uncompressed_size, contents_->compressed_bytes); }

@@ -123,4 +123,26 @@ uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capa
     return std::exchange(reserved_bytes, 0);
 }
 
+Status check_undeletion_keeps_reservations(const Catalog& catalog, const Catalog& previous, const std::string& name,
+                                           uint64_t capacity_bytes, UsedBytesGetter get_used_bytes) {
+    constexpr size_t kMaxNameCount = 8;
+    if (check_reservations(catalog, previous, capacity_bytes, get_used_bytes).ok()) return {};
+    std::vector<std::string> holders;
+    for (const auto& [id, volume] : previous.volumes) {
+        if (!volume.is_deleting && volume.space_limits.reserved_bytes > get_used_bytes(volume))
+            holders.push_back("volume " + volume.name);
+    }
+    for (const auto& [volume_group, space] : summarize_volume_groups(catalog, get_used_bytes)) {
+        if (space.limits.reserved_bytes > space.used_bytes) holders.push_back("volume group " + volume_group);
+    }
+    if (holders.empty()) return {};
+    const double excess_bytes = compute_committed_bytes(catalog, get_used_bytes) - kReservableFraction * capacity_bytes;
+    return make_error(StatusCode::kResourceExhausted,
+                      "volume {} needs space that is reserved for {}{}; free {}, or lower the reservations by that "
+                      "much with `vdarray volume limit --reserve`, and repeat the command",
+                      name, fmt::join(std::span(holders).first(std::min(holders.size(), kMaxNameCount)), ", "),
+                      holders.size() > kMaxNameCount ? ", ..." : "",
+                      format_size(round_up(static_cast<uint64_t>(excess_bytes) + 1, kMiB)));
+}
+
 }  // namespace vdarray

@@ -43,5 +43,8 @@ Status check_reservations(const Catalog& catalog, const Catalog& previous, uint6
 // volume `id` if it no longer fits, and returns the number of bytes released.
 uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capacity_bytes,
                                     UsedBytesGetter get_used_bytes);
+// Fails if the undeletion of `name`, which made `catalog` of `previous`, takes space that is reserved for others.
+Status check_undeletion_keeps_reservations(const Catalog& catalog, const Catalog& previous, const std::string& name,
+                                           uint64_t capacity_bytes, UsedBytesGetter get_used_bytes);
 
 }  // namespace vdarray

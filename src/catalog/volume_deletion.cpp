@@ -1,20 +1,20 @@
 #include "catalog/volume_deletion.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "catalog/grant_edits.h"
 #include "catalog/nbd_sessions.h"
 #include "catalog/snapshot_edits.h"
+#include "catalog/snapshot_locks.h"
 #include "catalog/volume_edits.h"
 #include "store/version_tree.h"
 
 namespace vdarray {
 namespace {
 
-// Fractions of the pool's capacity. Purging starts before the pool is full, because a collection pass takes time. Below
-// kMinPurgeLiveFraction, unmerged data is more likely to be overwrites than growth.
+// Of the pool's capacity. Purging starts before the pool is full, because a collection pass takes time.
 constexpr double kPurgeFraction = 0.83;
-constexpr double kMinPurgeLiveFraction = 0.78;
 constexpr size_t kMaxRecentDeletionCount = 1024;
 
 std::optional<Volume> extract_recoverable_volume(Catalog& catalog, VolumeId id) {
@@ -39,10 +39,14 @@ void delete_volume(Catalog& catalog, VolumeId id, uint64_t time_ms) {
     const Volume* volume = catalog.find_volume(id);
     if (volume == nullptr) return;
     start_deletion(catalog, catalog.volumes.at(id));
+    if (catalog.recoverable_volumes.empty()) catalog.drive_capacity_bytes = 0;
     catalog.recoverable_volumes.push_back({*volume, time_ms});
     catalog.volumes.erase(id);
-    if (catalog.recoverable_volumes.size() > kMaxRecoverableVolumeCount) {
-        purge_volume(catalog, catalog.recoverable_volumes.front().volume.id);
+    if (catalog.recoverable_volumes.size() <= kMaxRecoverableVolumeCount) return;
+    const std::set<VolumeId> locked_ids = list_locked_deleted_volumes(catalog, time_ms);
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        if (deleted.volume.id != id && !locked_ids.contains(deleted.volume.id))
+            return purge_volume(catalog, deleted.volume.id);
     }
 }
 
@@ -73,12 +77,39 @@ std::vector<VolumeId> age_recoverable_volumes(Catalog& catalog) {
     return expired_ids;
 }
 
+uint64_t get_purge_threshold_bytes(const PoolSpace& pool) { return std::llround(kPurgeFraction * pool.capacity_bytes); }
+
 uint64_t get_bytes_to_purge(const PoolSpace& pool) {
+    if (pool.capacity_bytes == 0) return 0;
     const SpaceUsage& usage = pool.usage;
-    if (pool.capacity_bytes == 0 || usage.live_bytes < kMinPurgeLiveFraction * pool.capacity_bytes) return 0;
-    const double excess_bytes =
-        1.0 * usage.live_bytes + usage.unmerged_bytes - usage.released_bytes - kPurgeFraction * pool.capacity_bytes;
-    return std::max(0.0, excess_bytes);
+    return usage.live_bytes - std::min(usage.live_bytes, get_purge_threshold_bytes(pool) + usage.released_bytes);
+}
+
+std::vector<VolumeId> select_volumes_to_purge(const Catalog& catalog, uint64_t needed_bytes, size_t min_count,
+                                              UsedBytesGetter get_used_bytes, uint64_t time_ms) {
+    const auto get_family = [&](const Volume& volume) {
+        return catalog.version_tree->get_family(volume.get_dataset().branch);
+    };
+    std::map<FamilyId, size_t> family_sizes;
+    uint64_t max_freed_bytes = 0;
+    for (const Volume* volume : list_volume_entries(catalog)) {
+        if (volume->is_snapshot()) continue;
+        ++family_sizes[get_family(*volume)];
+        if (volume->is_deleting) max_freed_bytes += get_used_bytes(*volume);
+    }
+    std::vector<VolumeId> ids;
+    if (max_freed_bytes >= needed_bytes) return ids;
+    uint64_t min_freed_bytes = max_freed_bytes;
+    const std::set<VolumeId> locked_ids = list_locked_deleted_volumes(catalog, time_ms);
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        if (min_freed_bytes >= needed_bytes || (max_freed_bytes >= needed_bytes && ids.size() >= min_count)) break;
+        const Volume& volume = deleted.volume;
+        if (locked_ids.contains(volume.id)) continue;
+        ids.push_back(volume.id);
+        max_freed_bytes += get_used_bytes(volume);
+        if (family_sizes.at(get_family(volume)) == 1) min_freed_bytes += get_used_bytes(volume);
+    }
+    return ids;
 }
 
 Result<const RecoverableVolume*> get_recoverable_volume(const Catalog& catalog, const std::string& name,

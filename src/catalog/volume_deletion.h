@@ -5,12 +5,13 @@
 #include <set>
 
 #include "catalog/catalog.h"
+#include "catalog/space_limits.h"
 #include "store/pool_space.h"
 
 namespace vdarray {
 
 constexpr std::chrono::minutes kRecoveryPeriod = 24h;
-// Beyond this, the oldest are purged.
+// Beyond this, the oldest ones without a lock are purged.
 constexpr size_t kMaxRecoverableVolumeCount = 2048;
 
 // Makes the volume recoverable, and frees its name. Revokes the grants of its snapshots. Ignores an absent volume.
@@ -19,8 +20,15 @@ void delete_volume(Catalog& catalog, VolumeId id, uint64_t time_ms);
 void purge_volume(Catalog& catalog, VolumeId id);
 // Adds a minute to the age of each recoverable volume, and returns those beyond kRecoveryPeriod.
 std::vector<VolumeId> age_recoverable_volumes(Catalog& catalog);
-// Returns how much data of recoverable volumes has to be purged, so that the pool does not become full.
+// Returns the live bytes above which recoverable volumes are purged, so that the pool does not become full.
+uint64_t get_purge_threshold_bytes(const PoolSpace& pool);
+// Returns the excess over that. Unmerged bytes do not count, because they can be overwrites.
 uint64_t get_bytes_to_purge(const PoolSpace& pool);
+// Returns the oldest recoverable volumes without a lock that free `needed_bytes`, together with the volumes that are
+// already purged. The size of a volume that shares blocks is only an upper bound, so the result grows to `min_count`
+// volumes unless it certainly suffices.
+std::vector<VolumeId> select_volumes_to_purge(const Catalog& catalog, uint64_t needed_bytes, size_t min_count,
+                                              UsedBytesGetter get_used_bytes, uint64_t time_ms);
 
 // Returns the one with `id`, or else the last one that was deleted under `name`.
 Result<const RecoverableVolume*> get_recoverable_volume(const Catalog& catalog, const std::string& name,

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "admin/upgrade_check.h"
 #include "cli/api_command.h"
 #include "cli/label_options.h"
 #include "cli/output.h"
@@ -210,13 +211,25 @@ void add_rollback_command(CLI::App& parent) {
     set_api_request(command, request, print_rollback);
 }
 
+// Release 0.5 ignores purge=false.
+Status check_array_can_undelete(const AdminClient& client) {
+    const Result<Json> status = client.get_status();
+    RETURN_IF_ERROR(status.status());
+    if (supports_rolling_upgrade(*status)) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the array runs vdarray {}, which cannot undelete a volume; upgrade it first, or add --purge to "
+                      "destroy the volume",
+                      format_cell(status->at("version")));
+}
+
 void add_delete_command(CLI::App& parent) {
     CLI::App& command =
         *parent.add_subcommand("delete", "Delete a volume and its snapshots. It can be undone for 24 hours");
     const auto name = add_value<std::string>(command, "name", "NAME", "Name of the volume");
     const auto is_forced = add_flag(command, "--force", "Delete it although clients are attached");
     const auto should_purge = add_flag(command, "--purge", "Free its space now. This cannot be undone");
-    const auto request = [=](const AdminClient& client) {
+    const auto request = [=](const AdminClient& client) -> Result<Json> {
+        if (!*should_purge) RETURN_IF_ERROR(check_array_can_undelete(client));
         return call_resource(client, "DELETE", "volume", *name,
                              fmt::format("?force={}&purge={}", *is_forced, *should_purge));
     };

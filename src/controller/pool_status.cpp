@@ -22,6 +22,20 @@ DriveGroupCapacity get_drive_group_capacity(const Config& config, std::span<cons
     return {kNarrowDataStripCount * std::ranges::min(capacities), responding_count >= kNarrowDataStripCount};
 }
 
+bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& pool) {
+    constexpr double kMaxStoredFraction = 1.1;  // Backpressure stops writes below this.
+    for (size_t index = 0; index < drives.size(); ++index) {
+        const size_t drive_group = index / kDriveGroupSize;
+        const bool exceeds_smallest_drive = std::ranges::any_of(
+            drives.subspan(drive_group * kDriveGroupSize, kDriveGroupSize), [&](const DriveStatus& other) {
+                return has_reported_capacity(other) &&
+                       other.report.local_disk.capacity_bytes < drives[index].report.local_disk.capacity_bytes;
+            });
+        if (exceeds_smallest_drive && get_stored_fraction(pool, drive_group) > kMaxStoredFraction) return true;
+    }
+    return false;
+}
+
 }  // namespace
 
 PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> drives, SpaceUsage usage) {
@@ -45,18 +59,22 @@ PoolSpace make_pool_space(const Config& config, const ArrayStatus& status) {
     return make_pool_space(config, status.drives, std::move(usage));
 }
 
-bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& pool) {
-    constexpr double kMaxStoredFraction = 1.1;  // Backpressure stops writes below this.
-    for (size_t index = 0; index < drives.size(); ++index) {
-        const size_t drive_group = index / kDriveGroupSize;
-        const bool exceeds_smallest_drive = std::ranges::any_of(
-            drives.subspan(drive_group * kDriveGroupSize, kDriveGroupSize), [&](const DriveStatus& other) {
-                return has_reported_capacity(other) &&
-                       other.report.local_disk.capacity_bytes < drives[index].report.local_disk.capacity_bytes;
-            });
-        if (exceeds_smallest_drive && get_stored_fraction(pool, drive_group) > kMaxStoredFraction) return true;
+DriveCapacity get_drive_capacity(std::span<const DriveStatus> drives) {
+    DriveCapacity capacity;
+    for (; drives.size() >= kDriveGroupSize; drives = drives.subspan(kDriveGroupSize)) {
+        std::optional<uint64_t> lowest_bytes;
+        for (const DriveStatus& drive : drives.first(kDriveGroupSize)) {
+            if (has_reported_capacity(drive))
+                lowest_bytes = std::min(lowest_bytes.value_or(UINT64_MAX), drive.report.local_disk.capacity_bytes);
+        }
+        capacity.is_complete &= lowest_bytes.has_value();
+        capacity.size_bytes += lowest_bytes.value_or(0);
     }
-    return false;
+    return capacity;
+}
+
+bool is_capacity_lowered(const Catalog& catalog, std::span<const DriveStatus> drives, const PoolSpace& pool) {
+    return get_drive_capacity(drives).size_bytes < catalog.drive_capacity_bytes || has_undersized_drive(drives, pool);
 }
 
 std::string SegmentDrives::describe_drive_groups() const {

@@ -8,9 +8,14 @@ namespace vdarray {
 PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> drives, SpaceUsage usage);
 PoolSpace make_pool_space(const Config& config, const ArrayStatus& status);
 
-// True if a drive is smaller than another of its drive group, and far too small for what that drive group stores. Its
-// drive.data_capacity is then probably wrong, and so is the capacity of `pool`.
-bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& pool);
+struct DriveCapacity {
+    uint64_t size_bytes = 0;  // The sum of the lowest drive.data_capacity of each drive group.
+    bool is_complete = true;  // A drive of each drive group has reported its value.
+};
+DriveCapacity get_drive_capacity(std::span<const DriveStatus> drives);
+// True if the capacity of `pool` may result from a mistaken drive.data_capacity, and must cause no purge. Either that
+// was lowered after the deletions, or one drive is smaller than the others and far too small for the stored data.
+bool is_capacity_lowered(const Catalog& catalog, std::span<const DriveStatus> drives, const PoolSpace& pool);
 
 // The drives that share segments with one drive, including that drive.
 struct SegmentDrives {

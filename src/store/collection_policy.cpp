@@ -177,6 +177,16 @@ bool is_merge_due(const CollectionInput& input) {
     return has_large_upper_runs || has_untracked_growth;
 }
 
+// Deleted volumes are purged only for counted live bytes, so growth must be counted before the pool is full.
+bool may_exceed_purge_threshold(const CollectionInput& input) {
+    const PoolSpace& pool = input.pool;
+    if (pool.purge_threshold_bytes == 0) return false;
+    const double margin_bytes = 1.0 * pool.purge_threshold_bytes - pool.usage.live_bytes;
+    return input.shard.upper_stored_bytes >=
+           std::max(kMinUrgentGain * input.shard.stored_bytes,
+                    (1 + input.jitter) / 2 * get_shard_share(input.shard, pool) * margin_bytes);
+}
+
 }  // namespace
 
 void CollectionHistory::count_garbage(const SegmentUsage& segment) {
@@ -273,7 +283,8 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     if (is_idle && is_cooldown_over && may_fill_pool && is_gain(shard.upper_stored_bytes, kMinUrgentGain)) return plan;
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
-    if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments || has_plaintext_to_encrypt))
+    if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments ||
+                             has_plaintext_to_encrypt || may_exceed_purge_threshold(input)))
         return plan;
     plan.bytes_to_move = bytes_to_move;
     if (is_merge_due(input) || (is_cooldown_over && (plan.is_rebalancing() || has_segments_to_widen))) return plan;

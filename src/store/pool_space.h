@@ -86,6 +86,8 @@ struct PoolSpace {
     bool is_bucket_lost = false;           // The probes of most responding drives fail.
     ControllerBacklog controller_backlog;
     std::vector<VolumeId> full_volumes;  // Ascending. A quota or a reservation refuses their writes.
+    uint64_t purge_threshold_bytes = 0;  // The live bytes above which deleted volumes are purged. 0 if none can be.
+    size_t locked_deleted_volume_count = 0;
 };
 
 // These return 0 for a capacity of 0.

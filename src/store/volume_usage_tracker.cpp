@@ -1,12 +1,14 @@
 #include "store/volume_usage_tracker.h"
 
+#include <ranges>
+
 #include "store/family_usage_counter.h"
 #include "store/version_pruner.h"
 
 namespace vdarray {
 namespace {
 
-// A volume is scanned after any change if it is small, and otherwise once this fraction of it has changed.
+// A volume is scanned after any change if it is small or cannot write, and otherwise once this fraction has changed.
 constexpr uint64_t kMaxSmallVolumeBlockCount = 256 * 1024;
 constexpr double kMaxChangedFraction = 0.03;
 constexpr Duration kMinScanInterval = 2s;
@@ -51,10 +53,10 @@ Task<Result<BlockCounts>> count_blocks(const JobContext& context, const RunList&
 
 }  // namespace
 
-bool VolumeUsageTracker::VolumeCount::is_outdated(uint64_t fingerprint, bool is_dataset_scan_due) const {
+bool VolumeUsageTracker::VolumeCount::is_outdated(uint64_t fingerprint, bool is_dataset_scan_due, bool is_full) const {
     const bool is_small = usage.block_count <= kMaxSmallVolumeBlockCount;
     if ((needs_scan || family.fingerprint != fingerprint) && (is_small || is_dataset_scan_due)) return true;
-    return changed_block_count > (is_small ? 0 : kMaxChangedFraction * usage.block_count);
+    return changed_block_count > (is_small || is_full ? 0 : kMaxChangedFraction * usage.block_count);
 }
 
 VolumeUsageTracker::VolumeUsageTracker(const StoreOptions& options, JobRunner& jobs, Manifest& manifest)
@@ -105,6 +107,16 @@ uint64_t VolumeUsageTracker::get_dropped_bytes() const {
 void VolumeUsageTracker::record_drop(FamilyId family) {
     if (const auto count = volumes_.find(family); count != volumes_.end())
         dropped_bytes_.emplace(family, count->second.usage.stored_bytes);
+}
+
+void VolumeUsageTracker::set_pool_space(const PoolSpace& pool) {
+    is_pool_nearly_full_ = is_pool_nearly_full(pool);
+    full_volumes_ = pool.full_volumes;
+}
+
+bool VolumeUsageTracker::has_full_volume(FamilyId family, const VolumeCount& count) const {
+    const auto is_full = [this](VolumeId volume) { return std::ranges::binary_search(full_volumes_, volume); };
+    return is_full(to_number(family)) || std::ranges::any_of(std::views::keys(count.family.volumes), is_full);
 }
 
 bool VolumeUsageTracker::is_base_run_adopted() const {
@@ -176,7 +188,8 @@ Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_dataset_scan_due) {
     std::vector<KeyRange> ranges;
     for (auto& [volume, count] : volumes_) {
         const uint64_t fingerprint = jobs_.get_version_tree()->get_fingerprint(volume);
-        if (!count.is_outdated(fingerprint, is_dataset_scan_due) && !needs_full_scan_) continue;
+        if (!count.is_outdated(fingerprint, is_dataset_scan_due, has_full_volume(volume, count)) && !needs_full_scan_)
+            continue;
         count.needs_scan = false;
         count.have_datasets_changed |= count.family.fingerprint != fingerprint;
         changed_block_counts[volume] = std::exchange(count.changed_block_count, 0);

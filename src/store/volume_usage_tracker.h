@@ -19,11 +19,11 @@ public:
     uint64_t get_dropped_bytes() const;
     // Call for each Operation::kDropVolume.
     void record_drop(FamilyId family);
-    void set_pool_space(const PoolSpace& pool) { is_pool_nearly_full_ = is_pool_nearly_full(pool); }
+    void set_pool_space(const PoolSpace& pool);
 
 private:
     struct VolumeCount {
-        bool is_outdated(uint64_t fingerprint, bool is_dataset_scan_due) const;
+        bool is_outdated(uint64_t fingerprint, bool is_dataset_scan_due, bool is_full) const;
         bool is_empty() const { return usage.block_count + changed_block_count + released_bytes == 0 && !needs_scan; }
 
         VolumeUsage usage;  // Of all versions.
@@ -34,6 +34,7 @@ private:
         uint64_t released_bytes = 0;
     };
 
+    bool has_full_volume(FamilyId family, const VolumeCount& count) const;
     bool is_base_run_adopted() const;
     void adopt_base_run();
     Task<> track_runs();
@@ -47,6 +48,7 @@ private:
     std::optional<ChunkAddress> base_run_address_;
     bool needs_full_scan_ = false;  // A run of format version 1 does not list its volumes.
     bool is_pool_nearly_full_ = false;
+    std::vector<VolumeId> full_volumes_;  // See PoolSpace.
     TaskScope scope_;
 };
 

@@ -46,6 +46,18 @@ void check_space_limits(HealthAssessment& assessment) {
                 "Free space, add drives, or lower a reservation with `vdarray volume limit`.");
 }
 
+void check_lowered_capacity(HealthAssessment& assessment) {
+    const Catalog& catalog = *assessment.status.catalog;
+    const PoolSpace pool = make_pool_space(assessment.config, assessment.status);
+    if (catalog.recoverable_volumes.empty() || !is_pool_full(pool) ||
+        !get_drive_capacity(assessment.status.drives).is_complete ||
+        !is_capacity_lowered(catalog, assessment.status.drives, pool))
+        return;
+    assessment.add_problem(Health::kDegraded,
+                           "drive.data_capacity was lowered, so deleted volumes are not purged early, and writes wait",
+                           "Correct drive.data_capacity and restart those drives, or run `vdarray volume purge`.");
+}
+
 // The session of a client that was killed outlasts its volume or snapshot, and only an operator can remove it.
 void check_session_count(HealthAssessment& assessment) {
     constexpr size_t kMaxExcessCount = 1000;
@@ -66,6 +78,7 @@ void check_capacity(HealthAssessment& assessment) {
     if (assessment.status.catalog) {
         check_snapshot_schedules(assessment);
         check_space_limits(assessment);
+        check_lowered_capacity(assessment);
     }
     if (std::ranges::any_of(assessment.status.shards, &ShardStatus::is_full)) {
         assessment.add_problem(Health::kDegraded, "the array is full and refuses writes", kCapacityAction);

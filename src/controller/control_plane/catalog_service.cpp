@@ -1,5 +1,7 @@
 #include "controller/control_plane/catalog_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "catalog/catalog_size.h"
@@ -29,6 +31,26 @@ Status make_role_error() { return make_error(StatusCode::kUnavailable, "the cata
 
 Status make_timeout_error() {
     return make_error(StatusCode::kUnavailable, "the catalog is unavailable; `vdarray status` gives the cause");
+}
+
+// An exception would end this controller, and the client's retry would end the other one.
+Status run_edit(const CatalogUpdate& edit, Catalog& catalog) {
+    try {
+        return edit(catalog);
+    } catch (const std::exception& error) {
+        spdlog::error("an edit of catalog version {} has thrown an exception: {}", catalog.version, error.what());
+        return make_error(StatusCode::kInternal, "the change failed with the exception {:?}; nothing was changed",
+                          std::string_view(error.what()));
+    }
+}
+
+// Both controllers would exit at every start once an invalid catalog is committed.
+Status check_is_loadable(const Catalog& catalog) {
+    const Status status = validate_catalog(catalog);
+    if (status.ok()) return {};
+    spdlog::error("refusing catalog version {}: {}", catalog.version, get_message(status));
+    return make_error(StatusCode::kInternal, "the result of the change is invalid: {}; nothing was changed",
+                      get_message(status));
 }
 
 }  // namespace
@@ -190,8 +212,8 @@ Task<> CatalogService::run_pending_updates() {
 
 Task<> CatalogService::run_batch(std::span<PendingUpdate> batch) {
     const Status commit_status = co_await commit_updates(batch);
-    // Only the updates that do not fit in the catalog may fail.
-    if (absl::IsResourceExhausted(commit_status) && batch.size() > 1) {
+    // Only the updates that do not fit in the catalog, or that make it invalid, may fail.
+    if ((absl::IsResourceExhausted(commit_status) || absl::IsInternal(commit_status)) && batch.size() > 1) {
         for (PendingUpdate& update : std::views::reverse(batch)) {
             update.max_batch_size = batch.size() / 2;
             pending_updates_.push_front(std::move(update));
@@ -211,7 +233,7 @@ Task<Catalog> CatalogService::apply_edits(CatalogSnapshot base, std::span<Pendin
         Catalog edited = *base;
         const auto try_edit = [&edited](PendingUpdate& update) {
             if (update.result.is_abandoned() || !update.edit_status.ok()) return true;
-            update.edit_status = update.edit(edited);
+            update.edit_status = run_edit(update.edit, edited);
             return update.edit_status.ok();
         };
         if (std::ranges::all_of(updates, try_edit)) co_return edited;
@@ -264,6 +286,7 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
     if (const std::string stall = log_->describe_stall(); !stall.empty()) {
         co_return make_read_only_catalog_error(stall);
     }
+    CO_RETURN_IF_ERROR(check_is_loadable(*request.catalog));
     Bytes state = encode_catalog(*request.catalog);
     CO_RETURN_IF_ERROR(check_catalog_size(*request.catalog, state.size(), *snapshot_));
     commits_.spawn(commit_catalog(*std::move(request.catalog), std::move(state)));

@@ -5,6 +5,7 @@
 #include "common/mutation.h"
 #include "controller/control_plane/deletion_service.h"
 #include "controller/control_plane/encryption_service.h"
+#include "controller/control_plane/future_lock_service.h"
 #include "controller/control_plane/hold_service.h"
 #include "controller/control_plane/snapshot_service.h"
 #include "controller/control_plane/source_monitor.h"
@@ -176,6 +177,7 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(release_source_when_copied(components_.catalog, *restore_points_, callbacks_.get_status));
     role_tasks_.spawn(run_spare_service(relayed_runtime, components_.registry.get_spares(), components_.catalog,
                                         callbacks_.get_status));
+    role_tasks_.spawn(run_future_lock_expiry(components_.catalog));
     role_tasks_.spawn(run_snapshot_barriers(components_.catalog, components_.workers, components_.collector));
     role_tasks_.spawn(run_snapshot_schedules(components_.catalog, components_.collector));
     role_tasks_.spawn(

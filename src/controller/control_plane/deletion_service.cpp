@@ -4,6 +4,7 @@
 
 #include "catalog/catalog_size.h"
 #include "catalog/event_log_edits.h"
+#include "catalog/snapshot_locks.h"
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "controller/pool_status.h"
@@ -28,7 +29,7 @@ public:
           workers_(workers),
           collector_(collector),
           drives_(drives),
-          last_removal_time_(executor.get_time()) {}
+          last_change_time_(executor.get_time()) {}
 
     // The checkpoints of a restored array can precede the drops that its catalog records.
     Task<> repeat_deletions() {
@@ -38,20 +39,37 @@ public:
             co_await sleep_for(kPollInterval);
     }
 
+    // Each shard has its own task, so that a stalled one delays no other. It takes further volumes only once the
+    // earlier ones have left the catalog, because those decide which families become empty.
+    Task<> run_volume_drops() {
+        TaskScope drops(co_await GetExecutor{});
+        for (std::map<VolumeId, ShardId> started_volumes;; co_await catalog_.get_changed().wait()) {
+            const CatalogSnapshot catalog = catalog_.get_snapshot();
+            std::set<VolumeId> ids = list_removable_volumes(*catalog);
+            std::erase_if(started_volumes, [&](const auto& entry) { return !ids.contains(entry.first); });
+            std::set<ShardId> busy_shards;
+            for (const auto& [id, shard] : started_volumes) busy_shards.insert(shard);
+            std::erase_if(ids,
+                          [&](VolumeId id) { return busy_shards.contains(find_volume_entry(*catalog, id)->shard); });
+            if (ids.empty()) continue;
+            std::map<ShardId, ShardDrop> shard_drops;
+            for (const VolumeId id : ids) {
+                const ShardId shard = started_volumes[id] = find_volume_entry(*catalog, id)->shard;
+                shard_drops[shard].ids.insert(id);
+            }
+            for (const DeletedVolume& family : list_emptied_families(*catalog, ids))
+                shard_drops[family.shard].families.push_back(family);
+            for (auto& [shard, drop] : shard_drops) drops.spawn(drop_volumes(shard, std::move(drop), catalog->version));
+        }
+    }
+
     Task<> run_volume_removals() {
         while (true) {
-            const CatalogSnapshot catalog = catalog_.get_snapshot();
-            const std::set<VolumeId> ids = list_removable_volumes(*catalog);
-            if (ids.empty()) {
-                co_await catalog_.get_changed().wait();
-                continue;
-            }
-            co_await catalog_.wait_until_copied();
-            co_await enforce_deletions(*catalog, ids);
-            co_await drop_families(list_emptied_families(*catalog, ids));
+            while (dropped_ids_.empty()) co_await volumes_dropped_.wait();
+            const std::set<VolumeId> ids = std::exchange(dropped_ids_, {});
             while (!co_await try_update([ids](Catalog& updated) { remove_volumes(updated, ids); }))
                 co_await sleep_for(kPollInterval);
-            last_removal_time_ = executor_.get_time();
+            last_change_time_ = executor_.get_time();
         }
     }
 
@@ -84,19 +102,26 @@ public:
         while (true) {
             while (!catalog_.get_snapshot()->can_reclaim_space()) co_await catalog_.get_changed().wait();
             co_await sleep_for(kPollInterval);
+            co_await record_drive_capacity();
             const CatalogSnapshot catalog = catalog_.get_snapshot();
-            const Duration elapsed = executor_.get_time() - last_removal_time_;
-            const auto is_purged = [](const auto& entry) { return entry.second.is_deleting; };
-            if (elapsed < report_delay_ || std::ranges::any_of(catalog->volumes, is_purged)) continue;
+            const Duration elapsed = executor_.get_time() - last_change_time_;
+            if (elapsed < report_delay_) continue;
 
             const PoolSpace pool = collector_.get_pool_space();
-            const uint64_t needed_bytes =
-                has_undersized_drive(drives_.get_statuses(), pool) ? 0 : get_bytes_to_purge(pool);
-            if (needed_bytes > 0 && !catalog->recoverable_volumes.empty()) {
-                if (!co_await try_purge_oldest_volumes(*catalog, needed_bytes, min_purge_count)) continue;
-                min_purge_count = is_pool_full(pool) ? std::min(2 * min_purge_count, kMaxRecoverableVolumeCount) : 1;
-                continue;
+            const uint64_t needed_bytes = get_bytes_to_purge(pool);
+            if (needed_bytes > 0 && !is_capacity_lowered(*catalog, drives_.get_statuses(), pool)) {
+                const std::vector<VolumeId> ids = select_volumes_to_purge(
+                    *catalog, needed_bytes, min_purge_count, std::bind_front(&DeletionService::get_used_bytes, this),
+                    executor_.get_unix_time_ms());
+                if (!ids.empty()) {
+                    if (!co_await try_purge_early(*catalog, ids)) continue;
+                    min_purge_count =
+                        is_pool_full(pool) ? std::min(2 * min_purge_count, kMaxRecoverableVolumeCount) : 1;
+                    continue;
+                }
             }
+            const auto is_purged = [](const auto& entry) { return entry.second.is_deleting; };
+            if (std::ranges::any_of(catalog->volumes, is_purged)) continue;
             min_purge_count = 1;
             report_delay_ = kMinReportDelay;
             if (catalog->is_reclaiming_space && (pool.usage.released_bytes == 0 || elapsed > kReclamationTimeout)) {
@@ -110,11 +135,35 @@ public:
     }
 
 private:
-    // Every owner must refuse writes to a volume before it is dropped, or they would occupy space for ever.
-    Task<> enforce_deletions(const Catalog& catalog, const std::set<VolumeId>& ids) const {
-        std::set<ShardId> shards;
-        for (const VolumeId id : ids) shards.insert(find_volume_entry(catalog, id)->shard);
-        co_await workers_.enforce_catalog(shards, catalog.version);
+    struct ShardDrop {
+        std::set<VolumeId> ids;
+        std::vector<DeletedVolume> families;  // Those that have no other volume.
+    };
+
+    Task<> drop_volumes(ShardId shard, ShardDrop drop, uint64_t catalog_version) {
+        co_await catalog_.wait_until_copied();
+        // The owner must refuse writes to a volume before it is dropped, or they would occupy space for ever.
+        const std::set<ShardId> shards{shard};
+        co_await workers_.enforce_catalog(shards, catalog_version);
+        co_await drop_families(std::move(drop.families));
+        dropped_ids_.merge(drop.ids);
+        volumes_dropped_.notify_all();
+    }
+
+    // Accepts a lower capacity only if it requires no purge.
+    Task<> record_drive_capacity() {
+        const CatalogSnapshot catalog = catalog_.get_snapshot();
+        if (catalog->feature_version < kSecondFeatureVersion || catalog->recoverable_volumes.empty()) co_return;
+        const DriveCapacity capacity = get_drive_capacity(drives_.get_statuses());
+        if (!capacity.is_complete || capacity.size_bytes == catalog->drive_capacity_bytes) co_return;
+        if (capacity.size_bytes < catalog->drive_capacity_bytes &&
+            (!collector_.has_usage_of_all_shards() || get_bytes_to_purge(collector_.get_pool_space()) > 0))
+            co_return;
+        co_await try_update([capacity](Catalog& updated) { updated.drive_capacity_bytes = capacity.size_bytes; });
+    }
+
+    uint64_t get_used_bytes(const Volume& volume) const {
+        return collector_.get_volume_usage(volume.shard, volume.id).used_bytes;
     }
 
     Task<> drop_families(std::vector<DeletedVolume> families) const {
@@ -133,32 +182,31 @@ private:
         co_return (co_await catalog_.update(update)).ok();
     }
 
-    Task<bool> try_purge_oldest_volumes(const Catalog& catalog, uint64_t needed_bytes, size_t min_count) {
-        std::vector<VolumeId> ids;
+    Task<bool> try_purge_early(const Catalog& catalog, std::vector<VolumeId> ids) {
         uint64_t purged_bytes = 0;
-        for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
-            if (purged_bytes >= needed_bytes && ids.size() >= min_count) break;
-            const Volume& volume = deleted.volume;
-            spdlog::warn("purging the deleted volume {} with id {}, because the array is nearly full", volume.name,
-                         volume.id);
-            purged_bytes += collector_.get_volume_usage(volume.shard, volume.id).stored_bytes;
-            ids.push_back(volume.id);
+        for (const VolumeId id : ids) {
+            const Volume& volume = *find_volume_entry(catalog, id);
+            spdlog::warn("purging the deleted volume {} with id {}, because the array is nearly full", volume.name, id);
+            purged_bytes += get_used_bytes(volume);
         }
         report_delay_ = kMinReportDelay + std::chrono::seconds(purged_bytes / kScannedBytesPerSecond);
-        co_return co_await try_update(
+        const bool is_stored = co_await try_update(
             [this, ids](Catalog& updated) { purge_and_record(updated, ids, "the array is nearly full"); });
+        last_change_time_ = executor_.get_time();
+        co_return is_stored;
     }
 
-    // Skips a volume that has been undeleted meanwhile.
+    // Skips a volume that has a lock, or has been undeleted meanwhile.
     void purge_and_record(Catalog& catalog, const std::vector<VolumeId>& ids, std::string_view reason) const {
         ArrayEvent event{.time_ms = executor_.get_unix_time_ms(),
                          .last_time_ms = executor_.get_unix_time_ms(),
                          .controller = catalog_.get_log()->get_root().epoch.get_controller(),
                          .user = "(array)",
                          .result = "ok"};
+        const std::set<VolumeId> locked_ids = list_locked_deleted_volumes(catalog, event.time_ms);
         std::string names;
         for (const VolumeId id : ids) {
-            if (catalog.volumes.contains(id)) continue;
+            if (catalog.volumes.contains(id) || locked_ids.contains(id)) continue;
             purge_volume(catalog, id);
             if (!catalog.volumes.contains(id)) continue;
             event.id = id;  // Each volume is purged once.
@@ -174,7 +222,9 @@ private:
     const WorkerPool& workers_;
     const StatusCollector& collector_;
     const DriveWatcher& drives_;
-    Instant last_removal_time_;  // Of a volume. An earlier leader can have just removed one.
+    std::set<VolumeId> dropped_ids_;  // Their shards are done, and the catalog still has them.
+    Condition volumes_dropped_;
+    Instant last_change_time_;  // Of the last early purge or removal. An earlier leader can have just made one.
     Duration report_delay_ = kMinReportDelay;
 };
 
@@ -188,8 +238,9 @@ Task<> run_deletion_service(CatalogService& catalog, const WorkerPool& workers, 
     tasks.spawn(service.run_expiry());
     tasks.spawn(service.run_reclamation());
     tasks.spawn(service.run_snapshot_removals());
-    co_await service.repeat_deletions();
-    co_await service.run_volume_removals();
+    tasks.spawn(service.repeat_deletions());
+    tasks.spawn(service.run_volume_removals());
+    co_await service.run_volume_drops();
 }
 
 }  // namespace vdarray

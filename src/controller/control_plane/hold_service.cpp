@@ -64,10 +64,6 @@ private:
     // Returns early if the hold needs a new marker. A release cancels no upload, so that it deletes the manifest.
     Task<> take_hold(HoldId id) const {
         const auto point = co_await run_while_pending(id, markers_.collect_restore_point(id));
-        // A restore omits a pending undo snapshot, which alone has the contents that its rollback replaced.
-        if (point && std::ranges::count(point->catalog->snapshots.get_entries(), SnapshotState::kPendingUndo,
-                                        &Snapshot::state) > 0)
-            co_return;
         // The activation can be delayed for any time, so each attempt has its own audit.
         for (Backoff backoff(runtime_.random); point && is_pending(id); co_await backoff.wait()) {
             if (co_await run_while_pending(id, markers_.audit_hold(point->manifest.key)) != true) co_return;

@@ -15,6 +15,18 @@ constexpr Duration kMaxFirstAuditDuration = 1s;
 
 bool is_done(const MarkerReport& report) { return report.outcome == MarkerOutcome::kDone; }
 
+// A restore omits such a snapshot, which alone has the contents that its rollback replaced.
+bool has_pending_undo_snapshot(const Catalog& catalog) {
+    return std::ranges::count(catalog.snapshots.get_entries(), SnapshotState::kPendingUndo, &Snapshot::state) > 0;
+}
+
+// The root can have a catalog that was committed, but published only during the barrier.
+bool has_pending_undo_snapshot(const CollectedRestorePoint& point, const CatalogSnapshot& current_catalog) {
+    if (point.catalog == current_catalog) return has_pending_undo_snapshot(*current_catalog);
+    const Result<Catalog> stored = decode_catalog(point.catalog_root.checkpoint.state);
+    return !stored.ok() || has_pending_undo_snapshot(*stored);
+}
+
 }  // namespace
 
 Task<MarkerRequest::Reply> serve_marker_request(const WorkerPool& workers, MarkerRequest request) {
@@ -67,6 +79,8 @@ Task<CollectedRestorePoint> MarkerService::collect_restore_point(HoldId hold_id)
     Duration gate_timeout = kGateTimeout;
     int timeout_count = 0;
     for (Backoff backoff(options_.runtime.random, 40ms, 160ms);; co_await backoff.wait()) {
+        while (has_pending_undo_snapshot(*options_.catalog.get_snapshot()))
+            co_await options_.catalog.get_changed().wait();
         // A shard that is stalled now delays no write.
         for (Backoff query_backoff(options_.runtime.random, 2ms, 100ms);
              !std::ranges::all_of(co_await query_shards(hold_id), is_done);) {
@@ -75,6 +89,7 @@ Task<CollectedRestorePoint> MarkerService::collect_restore_point(HoldId hold_id)
         auto [point, has_timed_out] = co_await start_task(barriers_, run_barrier(hold_id, gate_timeout));
         if (has_timed_out && ++timeout_count >= kTimeoutCountBeforeDoubling)
             gate_timeout = std::min(2 * gate_timeout, kMaxGateTimeout);
+        if (point && has_pending_undo_snapshot(*point, options_.catalog.get_snapshot())) point.reset();
         if (point && co_await complete_manifest(*point)) co_return *std::move(point);
         abandoned_count_.Increment();
     }

@@ -42,6 +42,8 @@ struct BarrierResult {
 // A volume can have grown between the request and the barrier.
 void activate_snapshot(const Catalog& catalog, Snapshot& snapshot, uint64_t time_ms) {
     if (std::exchange(snapshot.state, SnapshotState::kActive) == SnapshotState::kPendingUndo) return;
+    // The lock keeps its duration, which identifies a repeated request.
+    if (snapshot.lock_end_time_ms != 0) snapshot.lock_end_time_ms += time_ms - snapshot.creation_time_ms;
     snapshot.creation_time_ms = time_ms;
     for (SnapshotMember& member : snapshot.members) {
         if (const Volume* volume = catalog.find_volume(member.volume)) member.size_bytes = volume->size_bytes;

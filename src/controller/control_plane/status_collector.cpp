@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "catalog/snapshot_locks.h"
 #include "catalog/space_limits.h"
+#include "catalog/volume_deletion.h"
 #include "controller/pool_status.h"
 
 namespace vdarray {
@@ -194,6 +196,10 @@ PoolSpace StatusCollector::get_pool_space() const {
     return make_pool_space(config_, drives_.get_statuses(), std::move(total));
 }
 
+bool StatusCollector::has_usage_of_all_shards() const {
+    return catalog_ && shard_usages_.size() - shard_usages_.count(kCatalogShard) >= catalog_->shard_count;
+}
+
 std::vector<VolumeId> StatusCollector::list_full_volumes(uint64_t capacity_bytes) const {
     if (!catalog_) return {};
     const FullVolumes full_volumes = find_full_volumes(*catalog_, capacity_bytes, [this](const Volume& volume) {
@@ -208,6 +214,12 @@ void StatusCollector::distribute_pool_space() const {
     if (!have_workers_reported()) return;
     PoolSpace pool = get_pool_space();
     pool.full_volumes = list_full_volumes(pool.capacity_bytes);
+    if (catalog_) {
+        pool.locked_deleted_volume_count =
+            list_locked_deleted_volumes(*catalog_, runtime_.executor.get_unix_time_ms()).size();
+        if (catalog_->recoverable_volumes.size() > pool.locked_deleted_volume_count)
+            pool.purge_threshold_bytes = get_purge_threshold_bytes(pool);
+    }
     std::vector<double> write_buffer_fills;
     for (const ShardStatus& shard : local_report_.shards) {
         write_buffer_fills.push_back(shard.write_buffer_fill);

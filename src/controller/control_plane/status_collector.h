@@ -32,6 +32,8 @@ public:
     Duration estimate_restore_point_age(ShardId shard) const;
     VolumeUsage get_volume_usage(ShardId shard, VolumeId volume) const;
     PoolSpace get_pool_space() const;
+    // False until the result of get_pool_space() includes every shard.
+    bool has_usage_of_all_shards() const;
     // From the last reports of both controllers. Valid until the caller suspends.
     std::vector<const ControllerReport*> list_reports() const;
     bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }

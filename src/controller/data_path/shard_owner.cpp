@@ -412,6 +412,7 @@ Task<> ShardOwner::serve_control_request(Piece piece) {
     } else if (!can_order_marker(generation) || !log_.describe_stall().empty()) {
         result.status = IoStatus::kCancelled;
     } else if (request.operation == IoOperation::kOrderMarker) {
+        if (!are_mutations_waiting()) record_mutation_progress();
         barrier_.order_marker(generation, request.pause_timeout_ms * 1ms);
     }
     add_early_result(piece.id, std::move(result));

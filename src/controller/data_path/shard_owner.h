@@ -60,6 +60,7 @@ public:
     Future<> wait_until_lost() const { return log_.wait_until_lost(); }
     void set_pool_space(const PoolSpace& space) {
         full_volumes_ = space.full_volumes;
+        locked_deleted_volume_count_ = space.locked_deleted_volume_count;
         store_->set_pool_space(space);
     }
     // Called when Options::catalog has changed.
@@ -113,7 +114,9 @@ private:
     const VersionTree& get_version_tree() const { return *catalog_->version_tree; }
     bool needs_later_catalog(const IoRequest& request) const;
     bool must_defer_mutation(const Piece& piece) const;
-    bool is_waiting_for_space() const { return store_->is_full() && catalog_->can_reclaim_space(); }
+    bool is_waiting_for_space() const {
+        return store_->is_full() && catalog_->can_reclaim_space(locked_deleted_volume_count_);
+    }
     Task<> serve_read(Piece piece);
     bool can_order_marker(Generation generation) const;
     Task<> serve_control_request(Piece piece);
@@ -133,8 +136,9 @@ private:
     LocalMutationCounter local_mutations_;
     CrossingWriteTable crossing_writes_;
     LoadMeter load_;
-    std::vector<VolumeId> full_volumes_;    // See PoolSpace.
-    std::vector<VolumeId> last_deletions_;  // Cached for Checkpoint::deleted_volumes.
+    std::vector<VolumeId> full_volumes_;      // See PoolSpace.
+    size_t locked_deleted_volume_count_ = 0;  // Likewise.
+    std::vector<VolumeId> last_deletions_;    // Cached for Checkpoint::deleted_volumes.
     std::optional<uint64_t> deletions_catalog_version_;
     AccessCache access_;
     ReservationCheck reservations_;
@@ -153,7 +157,8 @@ private:
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;
     bool has_cancellation_since_progress_ = false;
-    Instant mutation_progress_time_;         // Of the last result, or of the arrival that ended an idle period.
+    // Of the last result, or of the arrival or marker that ended an idle period.
+    Instant mutation_progress_time_ = executor_.get_time();
     std::list<Instant> read_arrival_times_;  // Of the open reads, ascending.
 
     enum class PlaintextRemoval { kNotStarted, kFlushing, kRewritingSegments, kComplete };

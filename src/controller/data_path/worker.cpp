@@ -31,6 +31,11 @@ void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
     // the view would also lengthen the pause of admission at a barrier.
     if (request.operation == IoOperation::kEnforceCatalog || is_control_operation(request.operation))
         return routers_.submit(std::move(request), std::move(on_complete));
+    // The admin port opens before the first view, and the ports of the hosts after it.
+    if (!view_gate_) {
+        return runtime_.executor.post(
+            [on_complete = std::move(on_complete)]() mutable { on_complete({.status = IoStatus::kCancelled}); });
+    }
     routers_.submit(std::move(request), view_gate_->guard_reply(std::move(on_complete)));
 }
 

@@ -60,13 +60,13 @@ Error get_error(IoStatus status) {
 class Transmission final : public ClientConnection {
 public:
     // `header` is a request that another worker has received but not started.
-    Transmission(ConnectionContext context, PooledFrontend& frontend, Export target, Attachment attachment,
-                 std::optional<Request> header)
+    Transmission(ConnectionContext context, PooledFrontend& frontend, Export target,
+                 std::vector<Attachment> attachments, std::optional<Request> header)
         : ClientConnection(std::move(context)),
           frontend_(frontend),
           export_(std::move(target)),
           writer_(make_writer_identity(export_)),
-          attachment_(std::move(attachment)),
+          attachments_(std::move(attachments)),
           path_(get_pool().get_traffic_meter().open_path({export_.volume, export_.host.address})),
           input_(header ? Input::kInheritedHeader : Input::kHeader),
           header_(header.value_or(Request{})) {}
@@ -79,7 +79,7 @@ private:
         on_topology_change();
     }
 
-    void on_closed() override { attachment_.reset(); }
+    void on_closed() override { attachments_.clear(); }
     void on_output_drained() override { leave_if_finished(); }
 
     void on_topology_change() override {
@@ -366,9 +366,9 @@ private:
         }
         if (has_output_backlog()) return;  // The other worker may have no memory for it.
         if (is_stream_ending()) return move_timer_.start(0ns, [this] { postpone_move(); });
-        move_to(get_home_pool(), [&frontend = frontend_, target = export_, attachment = attachment_,
+        move_to(get_home_pool(), [&frontend = frontend_, target = export_, attachments = attachments_,
                                   header = header_](ConnectionContext context) {
-            return std::make_unique<Transmission>(std::move(context), frontend, target, attachment, header);
+            return std::make_unique<Transmission>(std::move(context), frontend, target, attachments, header);
         });
     }
 
@@ -430,7 +430,7 @@ private:
     Export export_;
     const HostKey host_key_ = make_host_key(export_.host);
     const WriterIdentity writer_;
-    Attachment attachment_;
+    std::vector<Attachment> attachments_;  // Of the export, and of the base of each dirty bitmap.
     const std::shared_ptr<const NbdPath> path_;
     size_t request_count_ = 0;  // Started and not yet answered.
     bool is_leaving_ = false;   // The connection closes or moves once the started requests are answered.
@@ -457,10 +457,16 @@ private:
 
 std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, PooledFrontend& frontend,
                                                     Export target) {
-    Attachment attachment = context.pool.get_service().attach_volume(target.attachment_id);
+    VolumeService& service = context.pool.get_service();
+    std::vector<Attachment> attachments{service.attach_volume(target.attachment_id)};
+    for (const MetaContext& base : target.contexts) {
+        if (!base) continue;
+        attachments.push_back(
+            service.attach_volume(Volume{.branch = base->branch, .generation = base->generation}.get_attachment_id()));
+    }
     context.pool.get_traffic_meter().record_attachment(
         {target.host.address, /*nqn=*/"", target.volume, target.dataset});
-    return std::make_unique<Transmission>(std::move(context), frontend, std::move(target), std::move(attachment),
+    return std::make_unique<Transmission>(std::move(context), frontend, std::move(target), std::move(attachments),
                                           std::nullopt);
 }
 

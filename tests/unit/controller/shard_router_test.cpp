@@ -399,6 +399,17 @@ TEST_F(ShardRouterTest, ARequestPassesTheVolumeLimitAtItsDeadlineAndIsChargedAft
     EXPECT_EQ(std::ranges::count(results, IoStatus::kOk, &IoResult::status), results.size());
 }
 
+TEST_F(ShardRouterTest, RaisingAVolumeLimitEndsTheWaitForTheOldOne) {
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .bandwidth_limit = 100}}}});
+    router.set_owner(Epoch{1});
+    submit(make_write(1, 0, 4 * kMiB));
+    answer_pieces_for(1s);
+    ASSERT_TRUE(results.empty());
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .bandwidth_limit = 4 * kMiB}}}});
+    answer_pieces_for(2s);
+    EXPECT_EQ(results.size(), 1);
+}
+
 // Expected failure: see journal/rate-limit-reset-the-path.md.
 TEST_F(ShardRouterTest, ExpectedFailureABacklogOfOver15SecondsKeepsTheVolumeLimit) {
     constexpr size_t kIopsLimit = 2;

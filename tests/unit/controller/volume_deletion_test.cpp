@@ -1,5 +1,6 @@
 #include "catalog/volume_deletion.h"
 
+#include "catalog/snapshot_locks.h"
 #include "unit/controller/snapshot_fixture.h"
 
 namespace vdarray {
@@ -91,12 +92,87 @@ TEST_F(VolumeDeletionTest, UndeleteDoesNotReviveAnEarlierRequest) {
     EXPECT_TRUE(access.is_volume_visible_since(kData, ++catalog.version));
 }
 
-TEST(PurgePolicyTest, PurgesForGrowthBeforeThePoolIsFullButNotForOverwritesOrTwice) {
+TEST(PurgePolicyTest, PurgesOnlyForCountedLiveBytesAbove83Percent) {
     const auto get_bytes = [](const SpaceUsage& usage) { return get_bytes_to_purge(PoolSpace::make({{1000}}, usage)); };
     EXPECT_EQ(get_bytes({.live_bytes = 750, .unmerged_bytes = 200}), 0);
-    EXPECT_EQ(get_bytes({.live_bytes = 820}), 0);
-    EXPECT_EQ(get_bytes({.live_bytes = 820, .unmerged_bytes = 20}), 10);
+    EXPECT_EQ(get_bytes({.live_bytes = 790, .unmerged_bytes = 60}), 0);
+    EXPECT_EQ(get_bytes({.live_bytes = 830, .unmerged_bytes = 20}), 0);
+    EXPECT_EQ(get_bytes({.live_bytes = 840, .unmerged_bytes = 20}), 10);
     EXPECT_EQ(get_bytes({.live_bytes = 860, .released_bytes = 100}), 0);
+}
+
+// Every volume uses 100 bytes.
+class EarlyPurgeTest : public SnapshotFixture {
+protected:
+    static constexpr VolumeId kThird = 3;
+
+    EarlyPurgeTest() { EXPECT_EQ(create_volumes(catalog, {"third"}, kGiB, ""), Status()); }
+    void delete_volumes() {
+        for (const VolumeId id : {kData, kWal, kThird}) delete_volume(catalog, id, kTimeMs);
+    }
+    std::vector<VolumeId> select_volumes(uint64_t needed_bytes, size_t min_count = 1) {
+        catalog.version_tree = make_version_tree(catalog);
+        return select_volumes_to_purge(catalog, needed_bytes, min_count, [](const Volume&) { return 100; }, kTimeMs);
+    }
+};
+
+TEST_F(EarlyPurgeTest, SelectsTheOldestVolumesAndNoMoreThanNeeded) {
+    delete_volumes();
+    EXPECT_THAT(select_volumes(100), ElementsAre(kData));
+    EXPECT_THAT(select_volumes(101), ElementsAre(kData, kWal));
+    EXPECT_THAT(select_volumes(100, /*min_count=*/4), ElementsAre(kData));
+}
+
+TEST_F(EarlyPurgeTest, MinimumCountAppliesOnlyWhileSharedBlocksMakeTheSizeUncertain) {
+    take_snapshot("s");
+    ASSERT_EQ(clone_snapshot(catalog, "data@s", "copy"), Status());
+    delete_volumes();
+    EXPECT_THAT(select_volumes(100), ElementsAre(kData));
+    EXPECT_THAT(select_volumes(100, /*min_count=*/4), ElementsAre(kData, kWal));
+}
+
+TEST_F(EarlyPurgeTest, CountsAPurgedVolumeThatItsShardHasNotDropped) {
+    delete_volumes();
+    purge_volume(catalog, kData);
+    EXPECT_THAT(select_volumes(100), IsEmpty());
+    EXPECT_THAT(select_volumes(101), ElementsAre(kWal));
+}
+
+TEST_F(EarlyPurgeTest, SkipsAVolumeWhoseSnapshotWasLockedAfterTheDeletion) {
+    take_snapshot("s", {kData});
+    delete_volumes();
+    ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs, 60), Status());
+    EXPECT_THAT(select_volumes(1000), ElementsAre(kWal, kThird));
+    EXPECT_THAT(list_locked_deleted_volumes(catalog, kTimeMs + 60'000), IsEmpty());
+}
+
+TEST_F(VolumeDeletionTest, LimitSkipsAVolumeWithALockedSnapshot) {
+    take_snapshot("s", {kData});
+    for (const VolumeId id : {kData, kWal}) delete_volume(catalog, id, kTimeMs);
+    ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs, 60), Status());
+    for (size_t count = 2; count <= kMaxRecoverableVolumeCount; ++count) {
+        ASSERT_EQ(create_volumes(catalog, {"temporary"}, kGiB, ""), Status());
+        delete_volume(catalog, catalog.next_volume_id - 1, kTimeMs);
+    }
+    EXPECT_THAT(list_removable_volumes(catalog), ElementsAre(kWal));
+}
+
+TEST_F(VolumeDeletionTest, UndeletionIsRefusedOnlyIfItTakesReservedSpace) {
+    const auto check_undeletion = [this](uint64_t reserved_bytes, uint64_t deleted_bytes) {
+        Catalog previous = catalog;
+        previous.volumes.at(kWal).space_limits.reserved_bytes = reserved_bytes;
+        Catalog undeleted = previous;
+        EXPECT_EQ(undelete_volume(undeleted, "data", std::nullopt, "data"), Status());
+        return check_undeletion_keeps_reservations(undeleted, previous, "data", 100 * kMiB, [&](const Volume& volume) {
+            return volume.id == kData ? deleted_bytes : 10 * kMiB;
+        });
+    };
+    delete_volume(catalog, kData, kTimeMs);
+    EXPECT_EQ(check_undeletion(50 * kMiB, 30 * kMiB), Status());
+    EXPECT_THAT(std::string(get_message(check_undeletion(50 * kMiB, 31 * kMiB))),
+                testing::HasSubstr("reserved for volume wal"));
+    EXPECT_EQ(check_undeletion(0, 72 * kMiB), Status());
+    EXPECT_EQ(check_undeletion(10 * kMiB, 72 * kMiB), Status());
 }
 
 }  // namespace

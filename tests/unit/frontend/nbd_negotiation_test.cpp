@@ -157,5 +157,26 @@ TEST_F(NbdNegotiationTest, ClientIdsPerVolumeAreBounded) {
     EXPECT_EQ(connect_client().open_export("data?client=c0&generation=1"), OptionReply::kAck);
 }
 
+TEST_F(NbdNegotiationTest, BaseOfADirtyBitmapIsAttachedWhileTheConnectionLasts) {
+    VolumeId base_id = 0;
+    publish_catalog_edit([&](Catalog& catalog) {
+        EXPECT_EQ(request_snapshot(catalog, "base", {volume}, 0), Status());
+        edit_snapshots(catalog, [](Snapshot& snapshot) { snapshot.state = SnapshotState::kActive; });
+        base_id = catalog.find_snapshot("data@base")->get_attachment_id();
+    });
+    TestClient& client = connect_client();
+    client.exchange_option(Option::kStructuredReply);
+    Bytes selection = encode_string("data");
+    append_bytes(selection, get_object_bytes(BigEndian<uint32_t>(1)));
+    append_bytes(selection, encode_string("qemu:dirty-bitmap:base"));
+    ASSERT_EQ(client.exchange_option(Option::kSetMetaContext, selection).size(), 2);
+    ASSERT_EQ(client.open_export("data"), OptionReply::kAck);
+    simulation.run_for(10ms);
+    EXPECT_EQ(array.attachment_counts[base_id], 1);
+    clients.clear();
+    simulation.run_for(1s);
+    EXPECT_EQ(array.attachment_counts[base_id], 0);
+}
+
 }  // namespace
 }  // namespace vdarray::nbd

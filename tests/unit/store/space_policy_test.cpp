@@ -62,5 +62,26 @@ TEST(SpacePolicy, ReserveHoldsWhatASlowBucketHasYetToDelete) {
     EXPECT_GT(get_allowance(1000 * kPercent), 15 * kPercent);
 }
 
+TEST(SpacePolicy, PassCountsWritesThatMayExceedThePurgeThreshold) {
+    const auto has_pass = [](uint64_t upper_bytes, uint64_t threshold_bytes, bool is_cooldown_over = true) {
+        CollectionInput input{.shard = {.stored_bytes = 79 * kPercent + upper_bytes,
+                                        .live_bytes = 79 * kPercent,
+                                        .upper_stored_bytes = upper_bytes},
+                              .pool = make_pool(79 * kPercent + upper_bytes, 0),
+                              .segment_block_capacity = 1270,
+                              .is_cooldown_over = is_cooldown_over,
+                              .jitter = 1};
+        input.pool.usage.live_bytes = input.shard.live_bytes;
+        input.shard.bottom_entry_count = input.shard.live_bytes / kBlockSize;
+        input.pool.purge_threshold_bytes = threshold_bytes;
+        return plan_collection(input).has_value();
+    };
+    EXPECT_FALSE(has_pass(3 * kPercent, 83 * kPercent));
+    EXPECT_TRUE(has_pass(4 * kPercent, 83 * kPercent));
+    EXPECT_FALSE(has_pass(4 * kPercent, 0));
+    EXPECT_FALSE(has_pass(4 * kPercent, 83 * kPercent, /*is_cooldown_over=*/false));
+    EXPECT_FALSE(has_pass(kPercent / 2, 79 * kPercent));
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -60,6 +60,7 @@ void RateLimits::set_volume_limits(const Catalog& catalog) {
         if (volume_limits_.contains(volume) && volume_limits_[volume] == previous_limits[volume]) continue;
         bucket.next_admission_time = {};
         bucket.debt = 0ns;
+        bucket.timer.cancel();
         release_flows(kind, bucket);
     }
 }

@@ -1,0 +1,12 @@
+# A mistyped capacity on all drives purged every deleted volume
+
+- **Found by** a review of release 0.6 by a model.
+- **Symptom.** With the same too small `drive.data_capacity` on every drive, the array counted as full, and purged.
+- **Cause.** The guard compared the drives with each other.
+- **Fix.** From feature version 2, the catalog records the capacity while deleted volumes exist. A lower one is accepted only if it requires
+  no purge. Otherwise writes to the full array wait, and `status` names the cause.
+- **Rejected.** A threshold on the stored fraction: write buffers overfill a small pool as much, and a value that is 30% too low stays below
+  it.
+- **Cost.** One catalog update after a deletion if no other deleted volume exists. Before finalization, only the comparison between drives
+  applies.
+- **Tests.** `DeletionServiceTest.LowerCapacityOfAllDrivesPurgesNoVolume`.

@@ -1,0 +1,286 @@
+// What the leader's services do with deleted volumes, locks, snapshots and faulty edits.
+#include <gtest/gtest.h>
+
+#include "bench/nbd_client.h"
+#include "catalog/snapshot_edits.h"
+#include "catalog/snapshot_locks.h"
+#include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
+#include "controller/pool_status.h"
+#include "simulation/script.h"
+#include "support/test_data.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kDayMs = 24h / 1ms;
+
+void expect_no_violation(const DirectedSchedule& schedule) {
+    EXPECT_EQ(run_seed(1, make_run_options(schedule)).violation, std::nullopt);
+}
+
+CatalogSnapshot read_catalog(Script& script) {
+    return script.context.try_run_task(script.scenario.admin.read_catalog(), 20s).value();
+}
+
+CatalogSnapshot update_catalog(Script& script, CatalogUpdate update) {
+    return script.context.try_run_task(script.scenario.admin.update_catalog(std::move(update)), 20s).value();
+}
+
+VolumeId create_volume(Script& script, const std::string& name) {
+    const auto update = [name](Catalog& catalog) { return create_volumes(catalog, {name}, 64 * kMiB, ""); };
+    return update_catalog(script, update)->find_volume(name)->id;
+}
+
+void delete_volume(Script& script, VolumeId id) {
+    update_catalog(script, [id](Catalog& catalog) {
+        delete_volume(catalog, id, /*time_ms=*/0);
+        return Status();
+    });
+}
+
+void take_snapshot(Script& script, const std::string& name, VolumeId id) {
+    update_catalog(script, [=](Catalog& catalog) { return request_snapshot(catalog, name, {id}, /*time_ms=*/0); });
+    ASSERT_TRUE(script.context.wait_until(
+        [&] { return script.scenario.array.get_catalog()->find_snapshot(id, name) != nullptr; }, 10s));
+}
+
+Task<BlockResult> execute_request(BlockClient& client, BlockRequest request) {
+    co_return co_await client.execute(std::move(request));
+}
+
+void write_random_data(Script& script, const std::string& name, uint64_t begin, uint64_t end) {
+    RunContext& context = script.context;
+    const ControllerNodeConfig& node = context.config.controllers[0];
+    const std::unique_ptr<BlockClient> client =
+        context.try_run_task(connect_nbd(context.client.network, {node.host, node.nbd_port}, name), 5s).value().value();
+    for (uint64_t offset = begin; offset < end; offset += kMaxRecordPayload) {
+        const BlockRequest write{BlockOperation::kWrite, offset, kMaxRecordPayload,
+                                 make_random_buffer(kMaxRecordPayload, offset + 1)};
+        ASSERT_TRUE(context.try_run_task(execute_request(*client, write), 30s).value().ok()) << "offset=" << offset;
+        script.wait_for(50ms);
+    }
+    script.wait_for(10s);
+}
+
+PoolSpace get_pool_space(Script& script) {
+    return make_pool_space(script.context.config, script.scenario.get_status(0).value());
+}
+
+void set_data_capacity(Script& script, uint64_t capacity_bytes) {
+    const std::vector<Script::FaultId> faults = script.cut_power();
+    for (SimulatedDrive& drive : script.scenario.array.drives) {
+        drive.own_config = script.context.config;
+        drive.own_config->drive.data_capacity = capacity_bytes;
+    }
+    for (const Script::FaultId fault : faults) script.injector.heal(fault);
+    script.wait_for(20s);
+}
+
+TEST(DeletionServiceTest, LowerCapacityOfAllDrivesPurgesNoVolume) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 64 * kMiB);
+        const VolumeId id = create_volume(script, "deleted");
+        write_random_data(script, "deleted", 0, 9 * kMiB);
+        delete_volume(script, id);
+        script.wait_for(1s);
+        set_data_capacity(script, 2 * kMiB);
+        EXPECT_TRUE(is_pool_full(get_pool_space(script)));
+        set_data_capacity(script, 64 * kMiB);
+        EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 1);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+TEST(DeletionServiceTest, GrowthPurgesOnlyTheOldestVolumeIfItsSnapshotHasEnoughData) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 8 * kMiB);
+        const VolumeId older_id = create_volume(script, "older");
+        const VolumeId newer_id = create_volume(script, "newer");
+        create_volume(script, "growing");
+        take_snapshot(script, "empty", older_id);
+        write_random_data(script, "older", 0, 12 * kMiB);
+        update_catalog(script, [](Catalog& catalog) { return roll_back_volumes(catalog, {"older@empty"}, "undo", 0); });
+        write_random_data(script, "newer", 0, kMiB);
+        for (const VolumeId id : {older_id, newer_id}) delete_volume(script, id);
+        write_random_data(script, "growing", 0, 19 * kMiB);
+        write_random_data(script, "growing", 0, 19 * kMiB);
+        EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 2) << "after overwrites at 81% fill";
+        write_random_data(script, "growing", 19 * kMiB, 22 * kMiB);
+        const CatalogSnapshot catalog = read_catalog(script);
+        ASSERT_EQ(catalog->recoverable_volumes.size(), 1);
+        EXPECT_EQ(catalog->recoverable_volumes.front().volume.id, newer_id);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+TEST(DeletionServiceTest, StalledShardDelaysNoPurgeOfAnotherShard) {
+    const auto steps = [](Script& script) {
+        std::map<size_t, VolumeId> ids;  // By drive group.
+        for (const char* name : {"a", "b", "c", "d"}) {
+            const VolumeId id = create_volume(script, name);
+            ids[script.context.get_drive_group(read_catalog(script)->volumes.at(id).shard)] = id;
+        }
+        for (const size_t drive : {7, 8, 9}) script.injector.crash_drive(drive, CrashMode::kKill);
+        for (const size_t drive_group : {1, 0}) {
+            update_catalog(script, [id = ids.at(drive_group)](Catalog& catalog) {
+                purge_volume(catalog, id);
+                return Status();
+            });
+            script.wait_for(5s);
+        }
+        EXPECT_TRUE(read_catalog(script)->volumes.contains(ids.at(1)));
+        EXPECT_FALSE(read_catalog(script)->volumes.contains(ids.at(0)));
+        script.injector.heal_all();
+        script.wait_for(15s);
+        EXPECT_FALSE(read_catalog(script)->volumes.contains(ids.at(1)));
+    };
+    expect_no_violation({.steps = steps, .shard_count = 4, .drive_group_count = 2});
+}
+
+TEST(DeletionServiceTest, DeletedVolumeOutlastsItsRecoveryPeriodUntilItsLockEnds) {
+    const auto steps = [](Script& script) {
+        const VolumeId id = create_volume(script, "deleted");
+        take_snapshot(script, "s", id);
+        const uint64_t time_ms = script.context.client.executor.get_unix_time_ms();
+        update_catalog(script, [=](Catalog& catalog) {
+            const Generation generation = catalog.find_snapshot(id, "s")->generation;
+            delete_volume(catalog, id, time_ms);
+            catalog.recoverable_volumes.back().age_minutes = kRecoveryPeriod.count();
+            return lock_snapshot(catalog, generation, time_ms, /*lock_seconds=*/90);
+        });
+        script.wait_for(80s);
+        EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 1);
+        script.wait_for(50s);
+        EXPECT_TRUE(read_catalog(script)->recoverable_volumes.empty());
+    };
+    expect_no_violation({.steps = steps});
+}
+
+TEST(SnapshotServiceTest, LockFromAWrongClockEndsAfterItsDurationDespiteAFailover) {
+    const auto steps = [](Script& script) {
+        const VolumeId id = create_volume(script, "locked");
+        take_snapshot(script, "s", id);
+        const uint64_t wrong_time_ms = script.context.client.executor.get_unix_time_ms() + 730 * kDayMs;
+        update_catalog(script, [=](Catalog& catalog) {
+            edit_snapshots(catalog, [=](Snapshot& snapshot) { snapshot.creation_time_ms = wrong_time_ms; });
+            return lock_snapshot(catalog, catalog.find_snapshot(id, "s")->generation, wrong_time_ms,
+                                 /*lock_seconds=*/90);
+        });
+        const auto is_locked = [&] {
+            return !check_is_unlocked(*read_catalog(script), {.id = id},
+                                      script.context.client.executor.get_unix_time_ms())
+                        .ok();
+        };
+        script.wait_for(65s);
+        script.crash_controller(0);
+        script.wait_for(24s);
+        EXPECT_TRUE(is_locked());
+        script.wait_for(20s);
+        EXPECT_FALSE(is_locked());
+    };
+    expect_no_violation({.steps = steps});
+}
+
+TEST(SnapshotServiceTest, SnapshotOfAnIdleVolumeReportsNoStall) {
+    const auto steps = [](Script& script) {
+        const VolumeId id = create_volume(script, "idle");
+        script.wait_for(10s);
+        script.set_log_latency(100ms);
+        update_catalog(script, [id](Catalog& catalog) { return request_snapshot(catalog, "s", {id}, 0); });
+        Duration max_wait{};
+        for (int count = 0; count < 50; ++count) {
+            script.wait_for(20ms);
+            max_wait = std::max(max_wait, script.scenario.get_status(0).value().shards.at(0).wait.duration);
+        }
+        EXPECT_GT(max_wait, 0s) << "no status was taken during the commit of the marker";
+        EXPECT_LT(max_wait, 1s);
+    };
+    expect_no_violation({.steps = steps});
+}
+
+TEST(SnapshotServiceTest, NoRestorePointHasARollbackWithoutItsUndoSnapshot) {
+    const auto steps = [](Script& script) {
+        const VolumeId id = create_volume(script, "rolled-back");
+        take_snapshot(script, "base", id);
+        script.set_log_latency(100ms);
+        size_t max_snapshot_count = 0;
+        const auto has_pending_undo_snapshot = [&] {
+            for (const auto& [name, data] : script.context.simulation.get_bucket().objects) {
+                const std::optional<RestorePointKey> key = parse_restore_point_key(name);
+                if (!key) continue;
+                const Catalog catalog =
+                    decode_catalog(decode_restore_point_manifest(*key, data).value().catalog_root.checkpoint.state)
+                        .value();
+                const std::vector<Snapshot>& snapshots = catalog.snapshots.get_entries();
+                max_snapshot_count = std::max(max_snapshot_count, snapshots.size());
+                if (std::ranges::count(snapshots, SnapshotState::kPendingUndo, &Snapshot::state) > 0) return true;
+            }
+            return false;
+        };
+        constexpr size_t kRollbackCount = 10;
+        for (size_t index = 0; index < kRollbackCount; ++index) {
+            update_catalog(script, [index](Catalog& catalog) {
+                return roll_back_volumes(catalog, {"rolled-back@base"}, fmt::format("undo-{}", index), 0);
+            });
+            for (size_t count = 0; count < 300 + index; ++count) {
+                script.wait_for(10ms);
+                ASSERT_FALSE(has_pending_undo_snapshot());
+            }
+        }
+        EXPECT_EQ(max_snapshot_count, kRollbackCount + 1);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 20ms});
+}
+
+TEST(CatalogServiceTest, RequestForVolumeContentsFailsBeforeTheFirstView) {
+    const auto steps = [](Script& script) {
+        const CatalogSnapshot catalog = read_catalog(script);
+        const Script::FaultId crash = script.crash_controller(1);
+        script.wait_for(3s);
+        script.injector.heal(crash);
+        const auto check_contents = [&](ControllerNode& node) {
+            return node.is_volume_blank(catalog->volumes.begin()->second, catalog->version);
+        };
+        const auto result = script.context.try_run_task(script.scenario.array.controllers[1].call(check_contents), 2s);
+        EXPECT_TRUE(absl::IsUnavailable(result.value().value().status()));
+    };
+    expect_no_violation({.steps = steps});
+}
+
+TEST(CatalogServiceTest, FaultyEditFailsAloneAndEndsNoController) {
+    const CatalogUpdate throw_exception = [](Catalog& catalog) {
+        catalog.volumes.at(kMaxAddressableVolumeId).name = "absent";
+        return Status();
+    };
+    const CatalogUpdate use_unknown_branch = [](Catalog& catalog) {
+        catalog.volumes.begin()->second.branch = kMaxBranchId;
+        return Status();
+    };
+    const auto steps = [&](Script& script) {
+        for (ControllerIndex index = 0; index < kControllerCount; ++index) {
+            const auto send_batch = [&](ControllerNode& node) {
+                std::vector<Task<Result<CatalogSnapshot>>> updates;
+                for (const CatalogUpdate& edit : {throw_exception, use_unknown_branch}) {
+                    updates.push_back(node.update_catalog([](Catalog& catalog) {
+                        return create_volumes(catalog, {fmt::format("volume-{}", catalog.next_volume_id)}, kMiB, "");
+                    }));
+                    updates.push_back(node.update_catalog(edit));
+                }
+                return await_all(std::move(updates));
+            };
+            const std::vector<Result<CatalogSnapshot>> results =
+                script.context.try_run_task(script.scenario.array.controllers[index].call(send_batch), 2s)
+                    .value()
+                    .value();
+            for (size_t position = 0; position < results.size(); ++position)
+                EXPECT_EQ(results[position].status().code(),
+                          position % 2 == 0 ? StatusCode::kOk : StatusCode::kInternal);
+        }
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation({.steps = steps});
+}
+
+}  // namespace
+}  // namespace vdarray
