@@ -41,7 +41,7 @@ Status wait_until_key_is_replicated(const AdminClient& client) {
     if (wait_until(is_replicated, kActivationTimeout, 50ms)) return {};
     return make_error(StatusCode::kDeadlineExceeded,
                       "the array uses the new key, but after {} a restore from the replica still needs an earlier one; "
-                      "keep the earlier keys until `vdarray status` shows a later restore point for the replica",
+                      "keep the earlier keys, and repeat this command",
                       format_duration(kActivationTimeout));
 }
 
@@ -50,6 +50,8 @@ Result<Json> rotate_key(const AdminClient& client, bool is_forced) {
     std::this_thread::sleep_for(kKeyFileDelay);
     const Result<Json> reply =
         client.call("POST", is_forced ? "/v1/array/rotate-key?force=true" : "/v1/array/rotate-key");
+    // An earlier command can have ended while it waited for the replica.
+    if (is_already_applied(reply.status())) RETURN_IF_ERROR(wait_until_key_is_replicated(client));
     RETURN_IF_ERROR(reply.status());
     // The other controller can still report the previous key.
     const auto is_key_in_effect = [&](const Json& encryption) {

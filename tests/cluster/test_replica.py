@@ -2,14 +2,15 @@
 
 import os
 import shutil
+import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import datetime, timedelta
 
 import pytest
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, REPLICA_STORE, run_vdarray, wait_until
+from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, REPLICA_STORE, run_vdarray, wait_until
 from recovery import (
     SETTINGS, VOLUMES, get_problem_text, get_restore_error, list_objects, run_restore, set_config_values,
     start_blank_cluster, verify_bucket, verify_hold, verify_volumes, write_volumes,
@@ -205,20 +206,26 @@ def test_a_restarted_leader_lists_the_strips_before_it_reports_a_restore_point(m
     check_restore(cluster, contents)
 
 
-def test_a_key_rotation_returns_once_the_new_key_opens_the_replica(make_cluster):
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_a_key_rotation_returns_once_the_new_key_opens_the_replica(make_cluster, is_repeated):
     cluster, contents = start_replicated_cluster(make_cluster)
     instant = wait_until_replicated(cluster)["restore_point"]
     old_key_id = cluster.get_status()["encryption"]["key_id"]
     new_key = os.urandom(32).hex() + "\n"
     cluster.key_path.write_text(cluster.key_path.read_text() + new_key)
     cluster.set_bucket_denials([{"operations": ["PUT"]}], "replica")
+    if is_repeated:
+        with subprocess.Popen([BINARY, "array", "rotate-key", "--directory", cluster.directory]) as process:
+            cluster.wait_for_status(lambda status: status["encryption"]["key_id"] != old_key_id
+                                    and not status["encryption"]["is_key_pending"], "the new key is in effect")
+            process.kill()
     with ThreadPoolExecutor() as executor:
-        rotation = executor.submit(cluster.run_cli, "array", "rotate-key")
+        rotation = executor.submit(cluster.run_cli, "array", "rotate-key", check=False)
         cluster.wait_for_status(lambda status: status["encryption"]["key_id"] != old_key_id, "the key has changed")
         cluster.wait_for_status(lambda status: status["replica"]["lag_seconds"] > 3, "the replica lacks the change")
-        assert not rotation.done()
+        assert not wait([rotation], timeout=4 if is_repeated else 0).done  # The command first waits for 2 s.
         cluster.set_bucket_denials([], "replica")
-        rotation.result()
+        assert rotation.result().returncode == (3 if is_repeated else 0)
     cluster.key_path.write_text(new_key)
     destroy_region(cluster)
     assert verify_bucket(cluster, "--bucket", "replica", "--before", instant)["is_whole"]
