@@ -4,6 +4,7 @@ import dataclasses
 import random
 import re
 import time
+import urllib.parse
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypedDict, TypeVar
@@ -27,6 +28,7 @@ class Volume(TypedDict):
     id: int
     wwid: str
     size_bytes: int
+    is_attached: bool
     labels: dict[str, str]
 
 
@@ -37,6 +39,7 @@ class Snapshot(TypedDict):
     id: int
     size_bytes: int
     creation_time: str
+    is_attached: bool
     labels: dict[str, str]
 
 
@@ -44,6 +47,7 @@ class Host(TypedDict):
     name: str
     nqn: str
     volumes: list[str]
+    unconfirmed_revocations: list[str]  # WWIDs. Absent in release 0.6.
     labels: dict[str, str]
     connect_commands: list[str]
 
@@ -104,6 +108,20 @@ class ArraySession:
 
     def list_hosts(self) -> list[Host]:
         return list(self.send_request("GET", "hosts"))
+
+    def delete_object(self, path: str, affected_objects: Sequence[Volume | Snapshot], **parameters: object) -> None:
+        """Deletes a volume or snapshot. The array refuses that if one of `affected_objects` has a client.
+
+        It also refuses while one controller does not report its clients. No other machine can be a client of an
+        object without a grant, so the deletion of such objects is forced unless a client is known.
+        """
+        granted_names = {name for host in self.list_hosts() for name in host["volumes"]}
+        if not any(entry["is_attached"] or entry["name"] in granted_names for entry in affected_objects):
+            parameters["force"] = "true"
+        self.send_request("DELETE", f"{path}?{urllib.parse.urlencode(parameters)}".removesuffix("?"))
+
+    def delete_snapshot(self, snapshot: Snapshot) -> None:
+        self.delete_object(f"snapshots/{snapshot['name']}", [snapshot])
 
 
 class ArrayClient:

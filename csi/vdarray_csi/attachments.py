@@ -1,4 +1,4 @@
-"""Grants of volumes to nodes. A node's CSI id is NAME/NQN."""
+"""Grants of volumes to nodes."""
 
 import json
 import shlex
@@ -6,39 +6,14 @@ import shlex
 from grpc import StatusCode
 
 from . import messages_pb2 as messages
-from .array_client import ArraySession, Host
+from .array_client import ArraySession, Volume
 from .errors import CsiError
-from .naming import OWNER_LABELS, make_array_name
+from .nodes import make_attachment_labels, register_node, select_detached_hosts
 
-# The node that uses a host. It detects machines that share an NQN, which a revocation could not fence separately.
-NODE_LABEL = "csi/node"
 # Grants to different hosts do not conflict on the array, but each conflicts with a change of the volume's labels. So an
 # exclusive attachment sets this label, restarts, and grants only if it reads its own value. The label's host has an
 # exclusive attachment for as long as it has the grant, so a shared attachment first removes an outdated label.
 LAST_HOST_LABEL = "csi/last-host"
-
-
-def register_node(session: ArraySession, hosts: list[Host], node_id: str) -> Host:
-    """Returns the host that has the node's NQN, and adds one if there is none."""
-    node_name, _, nqn = node_id.partition("/")
-    if not node_name or not nqn.startswith("nqn."):
-        raise CsiError(StatusCode.NOT_FOUND, f"node_id {node_id!r} does not have the form NAME/NQN")
-    labels = {NODE_LABEL: node_name}
-    host = next((host for host in hosts if host["nqn"] == nqn), None)
-    if host is None:
-        name = make_array_name(node_name)
-        if any(host["name"] == name for host in hosts):  # For example, the node was reinstalled with a new NQN.
-            name = make_array_name(node_id)
-        body = {"name": name, "nqn": nqn, "labels": OWNER_LABELS | labels}
-        new_host: Host = session.send_request("POST", "hosts", body)
-        return new_host
-    if NODE_LABEL not in host["labels"]:
-        session.send_request("PATCH", f"hosts/{host['name']}/labels", {"labels": labels})
-    elif host["labels"][NODE_LABEL] != node_name:
-        raise CsiError(StatusCode.FAILED_PRECONDITION,
-                       f"nodes {node_name} and {host['labels'][NODE_LABEL]} have the same NQN {nqn}; change "
-                       f"/etc/nvme/hostnqn, or after a rename remove the label {NODE_LABEL} of host {host['name']}")
-    return host
 
 
 def parse_connect_command(command: str) -> dict[str, str]:
@@ -61,22 +36,32 @@ def attach_volume(session: ArraySession, request: messages.Attachment) -> dict[s
                        f"volume {name} is attached to {last_host} with a single-node access mode")
     if not is_shared and (other_hosts := [other for other in granted_hosts if other != host["name"]]):
         raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {name} is granted to {', '.join(other_hosts)}")
-    expected_host = None if is_shared else host["name"]
-    if last_host != expected_host:
-        session.send_request("PATCH", f"volumes/{name}/labels", {"labels": {LAST_HOST_LABEL: expected_host}})
+    labels = make_attachment_labels(host, [other for other in hosts if name in other["volumes"]], volume["labels"])
+    labels[LAST_HOST_LABEL] = None if is_shared else host["name"]
+    if any(volume["labels"].get(key) != value for key, value in labels.items()):
+        session.send_request("PATCH", f"volumes/{name}/labels", {"labels": labels})
         raise CsiError(StatusCode.ABORTED, f"another attachment of volume {name} is in progress")
+    for other in hosts:  # A revoked host can write until its revocation is confirmed.
+        if other is not host and volume["wwid"] in other.get("unconfirmed_revocations", []):
+            session.send_request("POST", f"hosts/{other['name']}/revoke", {"wwids": [volume["wwid"]]})
     session.send_request("POST", f"hosts/{host['name']}/grant", {"volumes": [name]})
     return {"paths": json.dumps([parse_connect_command(command) for command in host["connect_commands"]])}
 
 
+def get_deleted_volume_labels(session: ArraySession, wwid: str) -> dict[str, str]:
+    """Returns no labels unless the volume can be undeleted."""
+    volumes: list[Volume] = session.send_request("GET", "deleted-volumes")
+    return next((volume["labels"] for volume in volumes if volume.get("wwid") == wwid), {})
+
+
 def detach_volume(session: ArraySession, request: messages.Detachment) -> None:
     """Fences the node, or all nodes if node_id is empty."""
-    volume = session.find_volume(request.volume_id)
-    if volume is None:
-        return
-    node_name, _, nqn = request.node_id.partition("/")
-    for host in session.list_hosts():
-        is_node = host["nqn"] == nqn and host["labels"].get(NODE_LABEL, node_name) == node_name
-        if (nqn and is_node) or (not request.node_id and NODE_LABEL in host["labels"]):
-            # Also without a listed grant: a failed revocation is stored, but has not yet stopped the host's writes.
-            session.send_request("POST", f"hosts/{host['name']}/revoke", {"volumes": [volume["name"]]})
+    wwid = request.volume_id
+    volume = session.find_volume(wwid)
+    # A deleted volume keeps its grants for an undelete. A revocation by name would affect all that have had the name.
+    labels = volume["labels"] if volume else get_deleted_volume_labels(session, wwid)
+    for host in select_detached_hosts(session.list_hosts(), labels, request.node_id):
+        has_wwid_support = "unconfirmed_revocations" in host
+        body = {"volumes": [volume["name"]]} if volume and not has_wwid_support else {"wwids": [wwid]}
+        # Also without a listed grant: a failed revocation is stored, but has not yet stopped the host's writes.
+        session.send_request("POST", f"hosts/{host['name']}/revoke", body)

@@ -8,6 +8,7 @@ from .errors import CsiError
 from .messages_pb2 import VolumeCapability
 
 FILE_SYSTEM_TYPES = ("ext4", "xfs")
+MINIMUM_SIZE_BYTES = {"ext4": 2**20, "xfs": 300 * 2**20}  # mkfs.xfs refuses a smaller device.
 ACCESS_MODES = {
     "mount": (VolumeCapability.SINGLE_NODE_WRITER, VolumeCapability.SINGLE_NODE_READER_ONLY),
     "block": (VolumeCapability.SINGLE_NODE_WRITER, VolumeCapability.MULTI_NODE_MULTI_WRITER),
@@ -26,3 +27,9 @@ def check_capabilities(capabilities: Iterable[VolumeCapability]) -> None:
         if capability.mount.fs_type not in ("", *FILE_SYSTEM_TYPES):
             raise CsiError(StatusCode.INVALID_ARGUMENT,
                            f"fs_type {capability.mount.fs_type!r} is not one of {', '.join(FILE_SYSTEM_TYPES)}")
+
+
+def get_minimum_size(capabilities: Iterable[VolumeCapability]) -> int:
+    """Returns the bytes that a volume needs to be formatted for each of `capabilities`."""
+    return max((MINIMUM_SIZE_BYTES[capability.mount.fs_type or FILE_SYSTEM_TYPES[0]]
+                for capability in capabilities if capability.HasField("mount")), default=0)

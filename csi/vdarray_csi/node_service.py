@@ -6,7 +6,7 @@ from pathlib import Path
 
 from grpc import StatusCode
 
-from . import file_systems
+from . import device_mapper, file_systems
 from . import messages_pb2 as messages
 from .array_client import ArrayClient, ArraySession
 from .capabilities import FILE_SYSTEM_TYPES, check_capabilities
@@ -29,10 +29,12 @@ def is_device_at(device: BlockDevice, path: Path) -> bool:
 
 
 def get_mounted_device(wwid: str, path: Path) -> BlockDevice:
-    device = find_device(wwid)
-    if device is None or not is_device_at(device, path):
-        raise CsiError(StatusCode.NOT_FOUND, f"volume {wwid} is not mounted at {path}")
-    return device
+    """Returns the NVMe device of the volume, or its mapping if that is what `path` has."""
+    if device := find_device(wwid):
+        for candidate in (device, device_mapper.find_mapping(wwid, device)):
+            if candidate and is_device_at(candidate, path):
+                return candidate
+    raise CsiError(StatusCode.NOT_FOUND, f"volume {wwid} is not mounted at {path}")
 
 
 def has_expected_mount(device: BlockDevice, path: Path, is_read_only: bool) -> bool:
@@ -79,6 +81,7 @@ class NodeService:
     def NodeUnstageVolume(self, request: messages.VolumePath) -> messages.Empty:
         require_fields(volume_id=request.volume_id, staging_target_path=request.path)
         file_systems.unmount_path(Path(request.path))
+        device_mapper.remove_mappings(request.volume_id)
         return messages.Empty()
 
     def NodePublishVolume(self, request: messages.Publication) -> messages.Empty:
@@ -94,6 +97,9 @@ class NodeService:
         device = find_device(request.volume_id)
         if device is None or not (is_block or is_device_at(device, staging_path)):
             raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {request.volume_id} is not staged")
+        if is_block and not is_device_at(device, target_path):  # Release 0.6 published the NVMe device itself.
+            with hold_device(device, request.volume_id):
+                device = device_mapper.map_device(request.volume_id, device)
         if not has_expected_mount(device, target_path, is_read_only):
             (target_path.parent if is_block else target_path).mkdir(parents=True, exist_ok=True)
             if is_block:
@@ -119,6 +125,9 @@ class NodeService:
         device = self._nvme_host.wait_for_device(request.volume_id, request.capacity_range.required_bytes)
         # volume_path can be a read-only bind mount.
         path = Path(request.staging_target_path or volume_path)
+        if device_mapper.find_mapping(request.volume_id, device):
+            with hold_device(device, request.volume_id):
+                device_mapper.map_device(request.volume_id, device)
         if not volume_path.is_block_device() and (mount := file_systems.find_mount(path)):
             file_systems.grow_file_system(device.path, path, mount.file_system_type)
         return messages.NodeExpansionResult(capacity_bytes=device.get_size_bytes())

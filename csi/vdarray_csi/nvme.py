@@ -5,6 +5,7 @@ import dataclasses
 import errno
 import logging
 import re
+import socket
 import threading
 import time
 from collections.abc import Iterator
@@ -61,6 +62,24 @@ def hold_device(device: BlockDevice, wwid: str) -> Iterator[None]:
         yield
 
 
+def is_multipath_enabled() -> bool:
+    directory = Path("/sys/module/nvme_core/parameters")
+    if (directory / "multipath").exists():
+        return (directory / "multipath").read_text().strip() == "Y"
+    # A kernel that always enables multipath lacks that parameter. One without multipath lacks this one too.
+    return (directory / "iopolicy").exists()
+
+
+def write_connect_options(options: dict[str, str]) -> None:
+    """Connects a path unless it exists. Unlike `nvme connect`, this does not show secrets to other processes."""
+    try:
+        with FABRICS_DEVICE.open("r+b", buffering=0) as fabrics_device:
+            fabrics_device.write(",".join(f"{name}={value}" for name, value in options.items()).encode())
+    except OSError as error:
+        if error.errno != errno.EALREADY:
+            raise
+
+
 class NvmeHost:
     """All volumes of an array share its paths, so they are never disconnected."""
 
@@ -69,24 +88,22 @@ class NvmeHost:
         self._host_id = (config_directory / "hostid").read_text().strip()
         self._secret_path = config_directory / "vdarray.secret"
         self._lock = threading.Lock()
-        self._pending_paths: dict[str, str] = {}  # The kernel's options of each path to connect, by address.
+        self._pending_paths: dict[str, dict[str, str]] = {}  # The options of each path to connect, by address.
         self._connect_errors: dict[str, str] = {}
 
     def connect_paths(self, paths: list[dict[str, str]]) -> None:
         """Starts to connect each path, and retries in the background while its controller is down."""
         if not FABRICS_DEVICE.exists():
             raise CsiError(StatusCode.FAILED_PRECONDITION, f"{FABRICS_DEVICE} is missing; run `modprobe nvme-tcp`")
-        if Path("/sys/module/nvme_core/parameters/multipath").read_text().strip() != "Y":
+        if not is_multipath_enabled():
             raise CsiError(StatusCode.FAILED_PRECONDITION, "failover needs the kernel option nvme_core.multipath=Y")
+        self._read_secrets()  # Reports a malformed file at once.
         for path in paths:
             address = f"{path['traddr']}:{path['trsvcid']}"
-            options = path | {"hostnqn": self.nqn, "hostid": self._host_id}
-            if "dhchap_secret" in options:
-                options |= self._read_secrets()
             with self._lock:
                 if address not in self._pending_paths:
                     threading.Thread(target=self._connect_path, args=[address], daemon=True).start()
-                self._pending_paths[address] = ",".join(f"{name}={value}" for name, value in options.items())
+                self._pending_paths[address] = path
 
     def wait_for_device(self, wwid: str, minimum_bytes: int = 1) -> BlockDevice:
         deadline = time.monotonic() + DEVICE_TIMEOUT_SECONDS
@@ -100,29 +117,41 @@ class NvmeHost:
         return device
 
     def _read_secrets(self) -> dict[str, str]:
+        """Returns the kernel's options, or none if the file is absent or empty."""
         text = self._secret_path.read_text() if self._secret_path.exists() else ""
         secrets = re.findall(r"^(DHCHAP_SECRET|DHCHAP_CTRL_SECRET)=['\"]?([^'\"\s]+)", text, re.MULTILINE)
-        if len(secrets) != 2:
-            raise CsiError(StatusCode.FAILED_PRECONDITION, f"host {self.nqn} must authenticate, but "
-                           f"{self._secret_path} lacks the output of `vdarray host add-secret`")
+        if text.strip() and len(secrets) != 2:
+            raise CsiError(StatusCode.FAILED_PRECONDITION,
+                           f"{self._secret_path} must contain the output of one `vdarray host add-secret`")
         return {name.lower(): value for name, value in secrets}
 
+    def _request_connection(self, path: dict[str, str]) -> None:
+        # The publish context dates from the attachment, so only the file decides whether the host authenticates.
+        options = {name: value for name, value in path.items() if not name.startswith("dhchap_")}
+        options |= {"hostnqn": self.nqn, "hostid": self._host_id} | self._read_secrets()
+        # The kernel accepts only numeric addresses.
+        *first_addresses, last_address = (
+            entry[4][0] for entry in socket.getaddrinfo(path["traddr"], None, type=socket.SOCK_STREAM))
+        for address in first_addresses:
+            with contextlib.suppress(OSError):
+                return write_connect_options(options | {"traddr": address})
+        write_connect_options(options | {"traddr": last_address})
+
     def _connect_path(self, address: str) -> None:
-        # Unlike the arguments of `nvme connect`, a write does not show the secrets to other processes.
         while True:
             with self._lock:
-                options = self._pending_paths[address]
+                path = self._pending_paths[address]
             try:
-                with FABRICS_DEVICE.open("r+b", buffering=0) as fabrics_device:
-                    fabrics_device.write(options.encode())
+                self._request_connection(path)
                 break
-            except OSError as error:
-                if error.errno == errno.EALREADY:
-                    break
+            except (OSError, CsiError, UnicodeError) as error:
+                message = str(error)
+                if "dhchap_secret" in path and not self._secret_path.exists():
+                    message += f"; {self._secret_path} needs the output of `vdarray host add-secret`"
                 with self._lock:
-                    if self._connect_errors.get(address) != str(error):
-                        LOGGER.warning("cannot connect to %s, retrying: %s", address, error)
-                    self._connect_errors[address] = str(error)
+                    if self._connect_errors.get(address) != message:
+                        LOGGER.warning("cannot connect to %s, retrying: %s", address, message)
+                    self._connect_errors[address] = message
             time.sleep(CONNECT_RETRY_INTERVAL_SECONDS)
         with self._lock:
             del self._pending_paths[address]

@@ -63,7 +63,7 @@ def delete_snapshot(session: ArraySession, snapshot_id: str) -> None:
         return
     if not is_managed(snapshot["labels"]):
         raise CsiError(StatusCode.FAILED_PRECONDITION, f"snapshot {snapshot['name']} lacks the label managed-by=csi")
-    session.send_request("DELETE", f"snapshots/{snapshot['name']}")
+    session.delete_snapshot(snapshot)
 
 
 def list_snapshots(session: ArraySession, query: messages.SnapshotQuery) -> dict[int, messages.SnapshotEntry]:

@@ -8,6 +8,7 @@ from grpc import StatusCode
 
 from . import messages_pb2 as messages
 from .array_client import RETRYABLE_CODES, ArraySession, Snapshot, Volume
+from .capabilities import get_minimum_size
 from .errors import CsiError
 from .naming import OWNER_LABELS, compute_digest, is_managed, make_array_name
 from .snapshots import CLONE_LABEL, add_snapshot, find_snapshot_by_id, is_csi_snapshot
@@ -48,6 +49,14 @@ def select_size(capacity_range: messages.CapacityRange, minimum_bytes: int = 0) 
     return size_bytes
 
 
+def select_initial_size(request: messages.VolumeCreation, source_bytes: int | None) -> int:
+    """`source_bytes` is the size of the snapshot or volume to clone. A blank volume must be large enough for mkfs."""
+    if source_bytes is not None:
+        return select_size(request.capacity_range, source_bytes)
+    minimum_bytes = max(select_size(request.capacity_range), get_minimum_size(request.volume_capabilities))
+    return select_size(request.capacity_range, minimum_bytes)
+
+
 def compute_request_digest(request: messages.VolumeCreation) -> str:
     source = request.volume_content_source
     parameters = sorted(item for item in request.parameters.items() if not item[0].startswith(KUBERNETES_PREFIX))
@@ -72,7 +81,7 @@ def prepare_source_snapshot(session: ArraySession, request: messages.VolumeCreat
     name = make_clone_snapshot_name(request)
     # The snapshot of an abandoned attempt would lack the writes since then.
     if outdated_snapshot := session.find_snapshot(volume, name):
-        session.send_request("DELETE", f"snapshots/{outdated_snapshot['name']}")
+        session.delete_snapshot(outdated_snapshot)
         raise CsiError(StatusCode.ABORTED, f"deleted the outdated snapshot {outdated_snapshot['name']}")
     labels = OWNER_LABELS | {CLONE_LABEL: make_array_name(request.name)}
     snapshot = add_snapshot(session, volume, name, labels)
@@ -85,13 +94,13 @@ def delete_clone_snapshot(session: ArraySession, request: messages.VolumeCreatio
     source = request.volume_content_source
     source_volume = session.find_volume(source.volume.volume_id) if source.HasField("volume") else None
     if source_volume and (snapshot := session.find_snapshot(source_volume, make_clone_snapshot_name(request))):
-        session.send_request("DELETE", f"snapshots/{snapshot['name']}")
+        session.delete_snapshot(snapshot)
 
 
 def add_volume(session: ArraySession, request: messages.VolumeCreation) -> Volume:
     name = make_array_name(request.name)
     snapshot = prepare_source_snapshot(session, request)
-    size_bytes = select_size(request.capacity_range, snapshot["size_bytes"] if snapshot else 0)
+    size_bytes = select_initial_size(request, snapshot["size_bytes"] if snapshot else None)
     labels = OWNER_LABELS | {REQUEST_LABEL: compute_request_digest(request), SIZE_LABEL: str(size_bytes)}
     labels |= {key: value for key, value in request.parameters.items() if key.startswith(KUBERNETES_PREFIX + "pvc/")}
     volume: Volume
@@ -151,8 +160,9 @@ def delete_volume(session: ArraySession, wwid: str) -> None:
         raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {name} lacks the label managed-by=csi")
     if hosts := [host["name"] for host in session.list_hosts() if name in host["volumes"]]:
         raise CsiError(StatusCode.FAILED_PRECONDITION, f"volume {name} is granted to {', '.join(hosts)}")
+    snapshots = session.list_snapshots(volume)
     # The array deletes a volume's snapshots with it, but CSI snapshots must outlive their source.
-    if snapshots := [snapshot["snapshot"] for snapshot in session.list_snapshots(volume) if is_csi_snapshot(snapshot)]:
+    if csi_names := [snapshot["snapshot"] for snapshot in snapshots if is_csi_snapshot(snapshot)]:
         raise CsiError(StatusCode.FAILED_PRECONDITION,
-                       f"volume {name} has {len(snapshots)} CSI snapshots, such as {snapshots[0]}; delete them first")
-    session.send_request("DELETE", f"volumes/{name}?id={volume['id']}")
+                       f"volume {name} has {len(csi_names)} CSI snapshots, such as {csi_names[0]}; delete them first")
+    session.delete_object(f"volumes/{name}", [volume, *snapshots], id=volume["id"])

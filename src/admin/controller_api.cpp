@@ -33,7 +33,9 @@
 #include "admin/upgrade.h"
 #include "admin/volume_api.h"
 #include "catalog/catalog_size.h"
+#include "catalog/grant_edits.h"
 #include "catalog/repetition.h"
+#include "catalog/volume_edits.h"
 #include "common/config_file.h"
 #include "common/error_code.h"
 #include "io/system_random.h"
@@ -149,6 +151,7 @@ public:
 
     template <bool IsGranted>
     Result<Json> set_grants(const ApiRequest& request) {
+        if (!IsGranted && request.body.contains("wwids")) return revoke_wwids(request);
         RETURN_IF_ERROR(check_field_names(request.body, {"volumes"}));
         const std::vector<std::string> volumes = request.body.at("volumes");
         const auto update = [name = request.name, volumes](Catalog& catalog) {
@@ -158,6 +161,31 @@ public:
             change_catalog(controller_, request, update, make_grant_scope(request.name, volumes));
         if (!IsGranted && catalog.ok())
             RETURN_IF_ERROR(confirm_revocations(controller_, *catalog, list_volume_shards(**catalog, volumes)));
+        return describe_one_host(catalog, request.name);
+    }
+
+    // Unlike a name, a WWID selects one of the volumes that can be undeleted. No host has a grant of an unknown one.
+    Result<Json> revoke_wwids(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"wwids"}));
+        const std::set<std::string> wwids = request.body.at("wwids");
+        Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        std::set<VolumeId> ids;
+        std::set<ShardId> shards;
+        std::vector<std::string> names;
+        for (const Volume* volume : list_volume_entries(**catalog)) {
+            if (volume->is_snapshot() || !wwids.contains(format_wwid(**catalog, volume->id))) continue;
+            ids.insert(volume->id);
+            shards.insert(volume->shard);
+            names.push_back(volume->name);
+        }
+        const auto update = [name = request.name, ids](Catalog& edited) {
+            RETURN_IF_ERROR(vdarray::get_host(edited, name).status());
+            revoke_volumes(edited, edited.hosts.at(name), [&ids](VolumeId id) { return ids.contains(id); });
+            return Status();
+        };
+        catalog = change_catalog(controller_, request, update, make_grant_scope(request.name, names));
+        if (catalog.ok()) RETURN_IF_ERROR(confirm_revocations(controller_, *catalog, shards));
         return describe_one_host(catalog, request.name);
     }
 

@@ -17,6 +17,7 @@ bool is_snapshot_name(const Json& name) {
 // The handler refuses a body without a list of names.
 bool is_grant_change(std::string_view route, const Json& body, bool is_of_snapshots) {
     if (route != "POST /v1/hosts/{name}/grant" && route != "POST /v1/hosts/{name}/revoke") return false;
+    if (body.contains("wwids")) return !is_of_snapshots;
     if (!body.contains("volumes")) return true;
     return std::all_of(body["volumes"].begin(), body["volumes"].end(),
                        [=](const Json& name) { return is_snapshot_name(name) == is_of_snapshots; });

@@ -294,6 +294,8 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
     for (const VolumeId id : host.granted_volumes) {
         if (const Volume* volume = catalog.find_namespace(id)) volume_names.push_back(volume->name);
     }
+    Json unconfirmed_wwids = Json::array();
+    for (const VolumeId id : host.revoked_volumes) unconfirmed_wwids.push_back(format_wwid(catalog, id));
     Json secret_ids = Json::array();
     for (const auto& [id, secret] : host.secrets) secret_ids.push_back(id);
     return {{"name", name},
@@ -304,6 +306,7 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
             {"labels", host.labels},
             {"volumes", volume_names},
             {"deleted_volumes", deleted_names},
+            {"unconfirmed_revocations", unconfirmed_wwids},
             {"connect_commands",
              host.nqn.empty() ? Json::array() : Json(make_connect_commands(config, host.nqn, !host.secrets.empty()))}};
 }

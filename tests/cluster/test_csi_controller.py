@@ -3,15 +3,17 @@
 import json
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import grpc
 import pytest
 import yaml
 
 from csi_plugin import BLOCK, FILE_SYSTEM, SHARED_BLOCK, get_endpoints, run_controller_plugin, unpack_plugin
-from harness import CONTROLLERS, GIB, MIB, run_command
+from harness import CONTROLLERS, DRIVES, GIB, MIB, run_command, wait_until
 from test_admin_api import create_certificate
+
+XFS = FILE_SYSTEM | {"mount": {"fs_type": "xfs"}}
 
 
 @pytest.fixture(scope="module")
@@ -67,6 +69,15 @@ def test_a_volume_is_created_expanded_and_deleted(plugin, shared_cluster):
     assert "pvc-1" in shared_cluster.list_volumes()
 
 
+@pytest.mark.parametrize("name, capability", [("ext4", FILE_SYSTEM), ("xfs", XFS)])
+def test_the_smallest_volume_can_be_formatted(plugin, tmp_path, name, capability):
+    reply = plugin.call_twice("CreateVolume", name=f"smallest-{name}", volume_capabilities=[capability],
+                              capacity_range={"required_bytes": 1})
+    with open(tmp_path / "image", "wb") as image:
+        image.truncate(reply.volume.capacity_bytes)
+    run_command(f"/usr/sbin/mkfs.{name}", "-q", "-b", "size=4096" if name == "xfs" else "4096", image.name)
+
+
 def test_names_that_the_array_refuses_stay_distinct(plugin):
     names = ["data[0]", "data(0)", "x" * 127 + "a", "x" * 127 + "b", "données"]
     assert len({plugin.create_volume(name) for name in names}) == len(names)
@@ -82,6 +93,7 @@ def test_names_that_the_array_refuses_stay_distinct(plugin):
     ({"parameters": {"iops_limit": str(2**64)}}, "INVALID_ARGUMENT", "iops_limit"),
     ({"parameters": {"bandwidth_limit": "9" * 5000}}, "INVALID_ARGUMENT", "bandwidth_limit"),
     ({"capacity_range": {"required_bytes": 2 * MIB, "limit_bytes": MIB}}, "OUT_OF_RANGE", "limit_bytes"),
+    ({"volume_capabilities": [XFS], "capacity_range": {"limit_bytes": 299 * MIB}}, "OUT_OF_RANGE", "limit_bytes"),
     ({"volume_content_source": {"volume": {"volume_id": "absent"}}}, "NOT_FOUND", "absent"),
     ({"volume_content_source": {"snapshot": {"snapshot_id": "absent"}}}, "NOT_FOUND", "absent"),
 ])
@@ -160,6 +172,96 @@ def test_a_shared_attachment_does_not_join_an_exclusive_one(plugin, shared_clust
     for attachment in (first, *others):
         plugin.call_twice("ControllerPublishVolume", **attachment, volume_capability=SHARED_BLOCK)
     assert list_granted_hosts(shared_cluster, "mounted") == ["node-1", "node-2", "node-3"]
+
+
+def attach_volume(plugin, volume_id, node_id, capability=BLOCK):
+    plugin.call_twice("ControllerPublishVolume", volume_id=volume_id, node_id=node_id, volume_capability=capability)
+
+
+def detach_volume(plugin, volume_id, node_id):
+    plugin.call_twice("ControllerUnpublishVolume", volume_id=volume_id, node_id=node_id)
+
+
+@pytest.mark.parametrize("name, capability", [("rename-single", BLOCK), ("rename-shared", SHARED_BLOCK)])
+def test_a_detachment_fences_a_renamed_node_but_not_its_next_attachment(plugin, shared_cluster, name, capability):
+    old_id, new_id = (f"{name}-{suffix}/nqn.2027-01.test:{name}" for suffix in ("old", "new"))
+    volume_id, other_id = plugin.create_volume(name), plugin.create_volume(f"{name}-other")
+    attach_volume(plugin, volume_id, old_id, capability)
+    shared_cluster.run_cli("host", "label", f"{name}-old", "csi/node-")
+    attach_volume(plugin, other_id, new_id, capability)
+    detach_volume(plugin, volume_id, old_id)
+    assert list_granted_hosts(shared_cluster, name) == []
+
+    attach_volume(plugin, volume_id, new_id, capability)
+    detach_volume(plugin, volume_id, old_id)
+    assert list_granted_hosts(shared_cluster, name) == [f"{name}-old"]
+    detach_volume(plugin, volume_id, new_id)
+    assert list_granted_hosts(shared_cluster, name) == []
+
+
+def test_a_detachment_fences_the_earlier_nqns_of_a_node_but_not_a_later_one(plugin, shared_cluster):
+    old_id, new_id = (f"reinstalled/nqn.2027-01.test:installation-{index}" for index in range(2))
+    names = ["before-registration", "after-registration"]
+    volume_ids = [plugin.create_volume(name) for name in names]
+    for volume_id in volume_ids:
+        attach_volume(plugin, volume_id, old_id)
+    for name, volume_id in zip(names, volume_ids):
+        detach_volume(plugin, volume_id, new_id)
+        assert list_granted_hosts(shared_cluster, name) == []
+        attach_volume(plugin, volume_id, new_id)
+        detach_volume(plugin, volume_id, old_id)
+        assert len(list_granted_hosts(shared_cluster, name)) == 1
+
+
+def test_the_detachment_of_a_deleted_volume_outlasts_an_undelete(plugin, shared_cluster):
+    node_id = make_node_id("undeleted-node")
+    deleted_id = plugin.create_volume("undeleted")
+    attach_volume(plugin, deleted_id, node_id)
+    shared_cluster.run_cli("volume", "delete", "undeleted", "--force")
+    attach_volume(plugin, plugin.create_volume("undeleted"), node_id)
+    for volume_id in (deleted_id, "absent"):
+        detach_volume(plugin, volume_id, node_id)
+    shared_cluster.run_cli("volume", "undelete", "undeleted", "--as", "recovered")
+    assert list_granted_hosts(shared_cluster, "recovered") == []
+    assert list_granted_hosts(shared_cluster, "undeleted") == ["undeleted-node"]
+
+
+def test_a_volume_attaches_nowhere_else_until_its_detachment_is_in_force(program, cluster):
+    with run_controller_plugin(program, cluster) as plugin, ThreadPoolExecutor() as executor:
+        for index in range(4):
+            plugin.create_volume(f"data-{index}")
+        shards = cluster.get_status()["shards"]
+        volume = next(volume for volume in cluster.list_volumes().values()
+                      if shards[volume["shard"]]["log_drive_group"] == 1)
+        attach_volume(plugin, volume["wwid"], make_node_id("first"))
+        drive_names = DRIVES[7:11]  # Of drive group 1, so that the catalog stays writable.
+        cluster.pause_nodes(*drive_names)
+        executor.submit(cluster.run_cli, "host", "revoke", "first", volume["name"], check=False)
+        wait_until(lambda: not list_granted_hosts(cluster, volume["name"]), "the revocation is stored")
+        attachment = executor.submit(plugin.call_method, "ControllerPublishVolume", volume_id=volume["wwid"],
+                                     node_id=make_node_id("second"), volume_capability=BLOCK)
+        is_attached = attachment in wait([attachment], timeout=3).done and not attachment.exception()
+        granted_hosts = list_granted_hosts(cluster, volume["name"])
+        cluster.resume_nodes(*drive_names)
+        assert (is_attached, granted_hosts) == (False, [])
+        attachment.exception()
+        cluster.wait_until_healthy()
+        attach_volume(plugin, volume["wwid"], make_node_id("second"))
+
+
+def test_volumes_are_cloned_and_deleted_while_a_controller_is_silent(program, cluster):
+    with run_controller_plugin(program, cluster) as plugin:
+        source_id = plugin.create_volume("source")
+        snapshot_id = plugin.call_method("CreateSnapshot", source_volume_id=source_id, name="old").snapshot.snapshot_id
+        cluster.pause_nodes(CONTROLLERS[1])
+        cluster.wait_for_status(lambda status: {shard["owner"] for shard in status["shards"]} == {CONTROLLERS[0]},
+                                "the other controller owns every shard")
+        clone_id = plugin.create_volume("clone", volume_content_source={"volume": {"volume_id": source_id}})
+        plugin.call_method("DeleteSnapshot", snapshot_id=snapshot_id)
+        plugin.call_method("DeleteVolume", volume_id=source_id)
+        assert list(cluster.list_volumes()) == ["clone"]
+        with cluster.open_volume("clone"):
+            assert "attached" in plugin.expect_error("FAILED_PRECONDITION", "DeleteVolume", volume_id=clone_id)
 
 
 def test_a_snapshot_and_the_deletion_of_its_volume_never_both_succeed(plugin):

@@ -8,7 +8,7 @@ import grpc
 import pytest
 
 from attached_guest import HOST_NAME, HOST_NQN, AttachedGuest, register_guest
-from csi_plugin import BLOCK, FILE_SYSTEM, CsiClient, get_endpoints, run_controller_plugin, unpack_plugin
+from csi_plugin import BLOCK, FILE_SYSTEM, SHARED_BLOCK, CsiClient, get_endpoints, run_controller_plugin, unpack_plugin
 from guest_image import LINUX_6_12, build_guest_image
 from harness import CONTROLLERS, GIB, MIB
 from linux_guest import get_gateway_address
@@ -25,7 +25,7 @@ def program(tmp_path_factory):
 @pytest.fixture(scope="module")
 def image(tmp_path_factory, program):
     """Module scope makes the download precede isolated_network."""
-    return build_guest_image(tmp_path_factory.mktemp("guest"), LINUX_6_12, extra_modules=["xfs"],
+    return build_guest_image(tmp_path_factory.mktemp("guest"), LINUX_6_12, extra_modules=["xfs", "dm_mod"],
                              extra_directory=program.parents[1])
 
 
@@ -176,3 +176,28 @@ def test_a_volume_that_reuses_the_device_name_is_not_formatted(node, cluster):
         error = staging.exception()
     assert cluster.read_volume("written", MIB) == expected_data
     assert error.code() == grpc.StatusCode.NOT_FOUND, error.details()
+
+
+def test_a_published_device_serves_only_the_current_data_of_its_volume(node, cluster):
+    first_id, second_id = (node.controller_plugin.create_volume(name) for name in ("first", "second"))
+    node.publish_volume(first_id, SHARED_BLOCK, "/tmp/first")
+    for text in ("earlier", "later"):
+        cluster.write_volume("first", text.encode().ljust(4096))
+        node.guest.run_command(f"head -c 4096 /tmp/first | grep -q {text}")
+
+    node.controller_plugin.call_method("ControllerUnpublishVolume", volume_id=first_id, node_id=node.node_id)
+    node.guest.run_command(f"while grep -qs {first_id} /sys/block/*/wwid; do sleep 0.1; done")
+    expected_data = b"second".ljust(4096)
+    cluster.write_volume("second", expected_data)
+    node.publish_volume(second_id, BLOCK, "/tmp/second")
+    node.guest.run_command("head -c 4096 /tmp/second | grep -q second")
+    node.guest.run_command("! head -c 4096 /tmp/first | grep -q second")
+    node.guest.run_command("! dd if=/dev/zero of=/tmp/first bs=4096 count=1 conv=nocreat oflag=direct")
+    assert cluster.read_volume("second", 4096) == expected_data
+
+    # The file of the ended attachment stays fenced beside a new one.
+    node.publish_volume(first_id, SHARED_BLOCK, "/tmp/again")
+    node.guest.run_command("head -c 4096 /tmp/again | grep -q later && ! head -c 4096 /tmp/first | grep -q later")
+    node.unstage_volume(first_id, "/tmp/first", "/tmp/again")
+    node.unstage_volume(second_id, "/tmp/second")
+    node.guest.run_command("! ls /sys/block | grep dm-")

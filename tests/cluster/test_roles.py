@@ -42,6 +42,9 @@ def test_backup_and_fencing_tokens_grant_only_their_kind_of_export(shared_cluste
     ]:
         result = shared_cluster.run_cli(*command.split(), env=os.environ | {"VDARRAY_TOKEN": token}, check=is_permitted)
         assert is_permitted or "may only" in result.stderr, command
+    for token, expected_status in [(backup, 403), (failover, 200)]:
+        body = {"wwids": [shared_cluster.list_volumes()["ledger"]["wwid"]]}
+        assert send_request(shared_cluster, "POST", "/v1/hosts/db/revoke", body, token=token)[0] == expected_status
 
 
 def test_token_expires_together_with_those_that_it_created(shared_cluster):

@@ -472,7 +472,16 @@ paths:
       operationId: revokeVolumes
       parameters: [{$ref: "#/components/parameters/BaseCatalogVersion"}]
       summary: Withdraw a host's access to volumes.
-      requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Give one of the two fields.
+              properties:
+                volumes: {type: array, items: {type: string, description: VOLUME or VOLUME@SNAPSHOT.}}
+                wwids: {type: array, items: {type: string}, description: Also of deleted volumes. Unknown ones are skipped.}
       responses: *host_responses
   /v1/volumes/{name}/contents:
     parameters: [{$ref: "#/components/parameters/Name"}]
@@ -1198,6 +1207,10 @@ components:
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
         labels: {$ref: "#/components/schemas/Labels"}
         deleted_volumes: {type: array, items: {type: string}, description: An undelete restores these grants.}
+        unconfirmed_revocations:
+          type: array
+          items: {type: string, description: A WWID.}
+          description: Revoked volumes to which the host's writes may still be applied. Repeat the revocation.
         connect_commands: {type: array, items: {type: string}, description: Empty without an NQN.}
     MultiConn:
       type: boolean
