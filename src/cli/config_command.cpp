@@ -71,8 +71,7 @@ Status check_hosts_are_reachable(const Config& config) {
     const NodeConfig* local_node = nullptr;
     std::vector<const NodeConfig*> other_nodes;
     visit_nodes(config, [&](const NodeConfig& node) {
-        const bool is_local = node.host.starts_with("127.") || node.host == "localhost" || node.host == "::1" ||
-                              node.host == "0.0.0.0" || node.host == "::";
+        const bool is_local = is_local_host(node.host);
         if (is_local) local_node = &node;
         if (!is_local) other_nodes.push_back(&node);
     });

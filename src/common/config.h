@@ -16,6 +16,11 @@ constexpr size_t kMaxDriveCount = 32 * kDriveGroupSize;
 using EncryptionKey = std::array<uint8_t, 32>;
 using KeyList = std::vector<EncryptionKey>;
 
+// True for a `host` that other machines cannot connect to.
+inline bool is_local_host(const std::string& host) {
+    return host.starts_with("127.") || host == "localhost" || host == "::1" || host == "0.0.0.0" || host == "::";
+}
+
 struct Address {
     std::string host;
     uint16_t port = 0;
@@ -75,6 +80,7 @@ struct Config {
         std::string key_file;
         std::string key_command;  // Prints what key_file would contain.
         KeyList keys;             // Loaded from one of them, except by drives.
+        bool allow_plaintext = false;
 
         bool is_enabled() const { return !key_file.empty() || !key_command.empty(); }
     } encryption;

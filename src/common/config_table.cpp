@@ -110,6 +110,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
             "File with the key that protects volume data, on the controllers only. Setting it turns encryption on."),
         bind_text("encryption.key_command", config.encryption.key_command,
                   "Shell command that prints the contents of a key file. An alternative to encryption.key_file."),
+        bind_flag("encryption.allow_plaintext", config.encryption.allow_plaintext,
+                  "Let `array create` make an array without a key although its nodes are not all on loopback."),
 
         bind_number("controller.worker_count", config.controller.worker_count, 1, 64,
                     "Threads per controller that serve requests."),

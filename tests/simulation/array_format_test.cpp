@@ -236,6 +236,18 @@ TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
     EXPECT_TRUE(std::ranges::equal(bucket.objects[catalog_key], encode_root_copy(*root)));
 }
 
+TEST_F(ArrayFormatTest, CreateNeedsAKeyUnlessPlaintextIsAllowed) {
+    Config config = context.config;
+    config.encryption = {};
+    const auto run_create = [&] {
+        return context.try_run_task(create_array(context.client, config), 1min).value().status();
+    };
+    EXPECT_NE(run_create().ToString().find("encryption.allow_plaintext"), std::string::npos);
+    EXPECT_TRUE(bucket.objects.empty());
+    config.encryption.allow_plaintext = true;
+    EXPECT_EQ(run_create(), Status());
+}
+
 TEST_F(ArrayFormatTest, CreateAndRestoreResumeAfterAnInterruption) {
     int interruption_count = 0;
     for (uint64_t write_count = 1;; write_count += 9, ++interruption_count) {

@@ -53,7 +53,7 @@ void Scenario::start() {
     for (SimulatedDrive& drive : array.drive_nodes) drive.start();
     Config initial_config = context.config;
     initial_config.drives.resize(array.drives.size() - context.tunables.added_drive_group_count * kDriveGroupSize);
-    if (context.tunables.is_created_in_plaintext) initial_config.encryption.keys.clear();
+    if (context.tunables.is_created_in_plaintext) initial_config.encryption = {.allow_plaintext = true};
     if (context.tunables.has_mixed_segment_widths) initial_config.store.segment_width = kNarrowSegmentWidth;
     array.controllers[1].own_config = initial_config;
     const auto id = context.try_run_task(create_array(context.client, initial_config), kProgressTimeout);

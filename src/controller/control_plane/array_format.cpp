@@ -56,6 +56,15 @@ Status check_drive_releases(DriveGroup& drive_group, FeatureVersion version) {
     return {};
 }
 
+Status check_has_key(const Config& config) {
+    bool is_local = true;
+    visit_nodes(config, [&](const NodeConfig& node) { is_local &= is_local_host(node.host); });
+    if (is_local || !config.encryption.keys.empty() || config.encryption.allow_plaintext) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "no array was created, because it would store volume data in plaintext; set encryption.key_file "
+                      "to a file with the output of `openssl rand -hex 32`, or set encryption.allow_plaintext = true");
+}
+
 }  // namespace
 
 ArrayFormatter::ArrayFormatter(const Runtime& runtime, const Config& config) : runtime_(runtime), config_(config) {
@@ -238,6 +247,7 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     if (started_root->epoch > kCreationEpoch) {
         co_return make_error(StatusCode::kAlreadyExists, "the drives hold the restored array {:016x}", started_id);
     }
+    CO_RETURN_IF_ERROR(check_has_key(config));
     Catalog catalog{.array_id = started_id != 0 ? started_id : runtime.random.generate_id(),
                     .version = 1,
                     .feature_version = runtime.release->max_feature_version,
