@@ -21,12 +21,16 @@ struct SourceObject {
 std::vector<SourceObject> get_source_objects(const Runtime& runtime, const Lineage& lineage, StripKey key) {
     std::vector<SourceObject> objects;
     if (!lineage.is_inherited(key.segment)) return objects;
-    for (const ArrayId source_id : lineage.source_ids) {
-        if (source_id == 0) break;
-        key.array_id = source_id;
-        for (ObjectStore* object_store : get_object_stores(runtime)) objects.push_back({*object_store, key});
-        if (runtime.replica_object_store != nullptr) objects.push_back({*runtime.replica_object_store, key});
-    }
+    const auto add_objects = [&](const std::vector<ObjectStore*>& object_stores) {
+        for (const ArrayId source_id : lineage.source_ids) {
+            if (source_id == 0) break;
+            key.array_id = source_id;
+            for (ObjectStore* object_store : object_stores) objects.push_back({*object_store, key});
+        }
+    };
+    add_objects(get_object_stores(runtime));
+    // Last, so that no read of an object that another bucket has waits for the replica.
+    if (runtime.replica_object_store != nullptr) add_objects({runtime.replica_object_store});
     return objects;
 }
 
