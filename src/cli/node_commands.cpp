@@ -140,7 +140,8 @@ Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
                          .local_disk = *local_disk,
                          .on_fatal_error = exit_with_error,
                          .restart_process = restart_process,
-                         .prepare_spare_disk = std::bind_front(prepare_spare_directory, drive.data_directory)});
+                         .prepare_spare_disk = std::bind_front(prepare_spare_directory, drive.data_directory),
+                         .read_controllers = make_controller_list_reader(config, config_path)});
     add_node_routes(process.get_admin_server(), process.get_metrics());
     add_secret_rotation_routes(process.get_admin_server(), config, node->get_directory());
     process.run();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "cli/node_process.h"
+#include "common/config_file.h"
 #include "common/files.h"
 #include "format/slot_entry.h"
 #include "io/cpu_affinity.h"
@@ -31,6 +32,20 @@ std::function<void()> prepare_drive_restart(const Config& config, const std::fil
         ::execl("/proc/self/exe", program_invocation_name, "drive", "--config", config_path.c_str(), "--name",
                 name.c_str(), nullptr);
         exit_with_error(make_system_error(errno, "cannot restart {} with its new slot", name));
+    };
+}
+
+std::function<std::vector<ControllerNodeConfig>()> make_controller_list_reader(
+    const Config& config, const std::filesystem::path& config_path) {
+    return [config_path, controllers = config.controllers, parsed_time = std::filesystem::file_time_type()]() mutable {
+        std::error_code error;
+        const std::filesystem::file_time_type time = std::filesystem::last_write_time(config_path, error);
+        if (error || time == parsed_time) return controllers;
+        if (const Result<Config> current = load_config_file(config_path); current.ok()) {
+            controllers = current->controllers;
+            parsed_time = time;
+        }
+        return controllers;
     };
 }
 

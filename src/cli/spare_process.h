@@ -12,6 +12,10 @@ namespace vdarray {
 std::function<void()> prepare_drive_restart(const Config& config, const std::filesystem::path& config_path,
                                             const DriveNodeConfig& drive);
 
+// Returns DriveOptions::read_controllers. It keeps the last valid list, and parses the file only after a change.
+std::function<std::vector<ControllerNodeConfig>()> make_controller_list_reader(
+    const Config& config, const std::filesystem::path& config_path);
+
 // See DriveOptions::prepare_spare_disk.
 Status prepare_spare_directory(const std::filesystem::path& data_directory,
                                const std::optional<FormerSlot>& former_slot);

@@ -12,10 +12,11 @@ namespace {
 constexpr Duration kAnnouncementInterval = 500ms;
 
 Task<Result<AnnounceDrive::Reply>> send_announcement(Runtime runtime, ControllerIndex controller,
-                                                     AnnounceDrive request) {
+                                                     ControllerNodeConfig node, AnnounceDrive request) {
     const std::shared_ptr<const Config> config = runtime.directory->get_config();
-    const auto client =
-        co_await connect_channel(runtime, make_controller_channel_options(runtime, *config, controller, 0));
+    ChannelOptions options = make_controller_channel_options(runtime, *config, controller, 0);
+    options.address = {node.host, node.peer_port};
+    const auto client = co_await connect_channel(runtime, options);
     CO_RETURN_IF_ERROR(client.status());
     const auto response =
         co_await await_with_timeout((*client)->get_channel()->call(request), config->array.failure_timeout);
@@ -25,11 +26,23 @@ Task<Result<AnnounceDrive::Reply>> send_announcement(Runtime runtime, Controller
 }
 
 Task<> announce_to_controller(Runtime runtime, ControllerIndex controller, const AnnounceDrive& announcement,
-                              Promise<DriveSlot> new_slot) {
+                              ControllerListReader read_controllers, Promise<DriveSlot> new_slot) {
     Status logged_refusal;
     while (true) {
         const NodeIdentity identity = runtime.directory->get_identity();
-        const Result<AnnounceDrive::Reply> reply = co_await send_announcement(runtime, controller, announcement);
+        const ControllerNodeConfig known_node = runtime.directory->get_config()->controllers[controller];
+        Result<AnnounceDrive::Reply> reply = co_await send_announcement(runtime, controller, known_node, announcement);
+        if (!reply.ok()) {
+            const ControllerNodeConfig listed_node = read_controllers()[controller];
+            if (encode(listed_node) != encode(known_node)) {
+                auto listed_reply = co_await send_announcement(runtime, controller, listed_node, announcement);
+                if (listed_reply.ok()) {
+                    runtime.directory->set_controller(controller, listed_node);
+                    reply = std::move(listed_reply);
+                }
+            }
+        }
+        if (reply.ok() && reply->peer) runtime.directory->set_controller(1 - controller, *reply->peer);
         // A drive that was blank can have become a member since the announcement.
         if (reply.ok() && reply->new_slot && runtime.directory->get_identity().array_id == identity.array_id)
             co_return new_slot.set_value(*reply->new_slot);
@@ -53,11 +66,12 @@ Config append_spares(Config config) {
     return config;
 }
 
-Task<DriveSlot> announce_until_assigned(Runtime runtime, const AnnounceDrive& announcement) {
+Task<DriveSlot> announce_until_assigned(Runtime runtime, const AnnounceDrive& announcement,
+                                        ControllerListReader read_controllers) {
     const Promise<DriveSlot> new_slot;
     TaskScope announcers(runtime.executor);
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller)
-        announcers.spawn(announce_to_controller(runtime, controller, announcement, new_slot));
+        announcers.spawn(announce_to_controller(runtime, controller, announcement, read_controllers, new_slot));
     co_return co_await new_slot.get_future();
 }
 
@@ -67,7 +81,8 @@ Task<> announce_refusal(Runtime runtime, Status cause) {
     std::vector<Task<Result<AnnounceDrive::Reply>>> announcements;
     announcements.reserve(kControllerCount);
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
-        announcements.push_back(send_announcement(runtime, controller, request));
+        announcements.push_back(
+            send_announcement(runtime, controller, runtime.directory->get_config()->controllers[controller], request));
     }
     co_await await_with_timeout(await_all(std::move(announcements)), runtime.directory->get_identity().failure_timeout);
 }

@@ -11,11 +11,17 @@ namespace vdarray {
 // Returns the configuration for a drive's directory, which lists the spares after the drives.
 Config append_spares(Config config);
 
+// Returns the controllers that the configuration file lists now.
+using ControllerListReader = std::function<std::vector<ControllerNodeConfig>()>;
+
 // In the next two functions, `runtime` has the drive's directory.
 
 // Announces the drive to each controller until it accepts, and again whenever that controller sends no heartbeats.
 // Returns the first new slot that a controller assigns. `announcement` can change meanwhile.
-Task<DriveSlot> announce_until_assigned(Runtime runtime, const AnnounceDrive& announcement);
+// A controller's address comes from its heartbeats or its peer's replies. If it does not answer there, the file's is
+// tried.
+Task<DriveSlot> announce_until_assigned(Runtime runtime, const AnnounceDrive& announcement,
+                                        ControllerListReader read_controllers);
 // Tells the controllers that answer within array.failure_timeout why the drive refuses to start.
 Task<> announce_refusal(Runtime runtime, Status cause);
 

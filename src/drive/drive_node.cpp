@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "drive/drive_announcer.h"
+#include "drive/free_space_eraser.h"
 #include "drive/log_scrub.h"
 #include "drive/log_service.h"
 #include "rpc/node_channels.h"
@@ -16,6 +17,7 @@ DriveOptions attach_directory(DriveOptions options, NodeDirectory& directory) {
 }
 
 constexpr Duration kSpareDiskCheckInterval = 10s;
+constexpr Duration kErasurePollInterval = 100ms;
 
 class RunningDrive final : public DriveNode {
 public:
@@ -27,6 +29,7 @@ public:
           options_(attach_directory(bucket_access_.observe_requests(options), *directory_)),
           restart_process_(options.restart_process),
           prepare_spare_disk_(options.prepare_spare_disk),
+          read_controllers_(options.read_controllers),
           metrics_(options_.foreground.metrics),
           disk_(options_.foreground.executor, options_.log_device,
                 [this](Status error) { leave_service(std::move(error)); }),
@@ -34,6 +37,7 @@ public:
           strips_(make_strip_service(options_, bucket_guard_, options.background.object_store)),
           transition_timer_(options_.foreground.executor),
           scope_(options_.foreground.executor) {
+        if (!read_controllers_) read_controllers_ = [this] { return options_.config.controllers; };
         directory_->set_drive_index(std::nullopt);
         transition_timer_.start(0ns, [this] { scope_.spawn(run()); });
     }
@@ -50,6 +54,7 @@ private:
         announcement_.data_capacity = options_.config.drive.data_capacity;
         announcement_.was_replaced = device_.get_former_slot().has_value();
         if (device_.get_slot().is_spare()) scope_.spawn(run_spare_disk_checks());
+        if (device_.get_former_slot() && device_.get_former_slot()->array_id != 0) scope_.spawn(erase_former_log());
         scope_.spawn(follow_slot_assignment());
         co_await scrub_log_device(device_);
     }
@@ -61,8 +66,19 @@ private:
         }
     }
 
+    // The former log can have plaintext, although the array is encrypted when this node takes a slot again. The writes
+    // also test the device. A spare's ring starts at position 0, so its durable position is the progress.
+    Task<> erase_former_log() {
+        uint64_t remaining_bytes = 0;
+        announcement_.is_erasing_log = true;
+        co_await fill_log_ring(device_, device_.get_ring().get_size(), remaining_bytes);
+        announcement_.is_erasing_log = false;
+    }
+
     Task<> follow_slot_assignment() {
-        const DriveSlot slot = co_await announce_until_assigned(options_.foreground, announcement_);
+        const DriveSlot slot = co_await announce_until_assigned(options_.foreground, announcement_, read_controllers_);
+        // A controller of release 0.6 assigns a slot during the erasure.
+        while (announcement_.is_erasing_log) co_await sleep_for(kErasurePollInterval);
         spdlog::info("restarting as {}",
                      slot.is_spare() ? "a spare" : fmt::format("drive {}, generation {}", slot.index, slot.generation));
         server_.reset();
@@ -108,6 +124,7 @@ private:
     const size_t node_index_ = options_.index;
     decltype(DriveOptions::restart_process) restart_process_;
     decltype(DriveOptions::prepare_spare_disk) prepare_spare_disk_;
+    ControllerListReader read_controllers_;
     AnnounceDrive announcement_;
     LogMetrics metrics_;
     FailStopDisk disk_;

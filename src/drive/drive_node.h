@@ -22,6 +22,8 @@ struct DriveOptions {
     std::function<void()> restart_process;
     // Called periodically by a spare. Removes the strips of its former slot, and tests that the local disk is writable.
     std::function<Status(const std::optional<FormerSlot>&)> prepare_spare_disk;
+    // Returns the controllers that the configuration file lists now. Null: those of `config`.
+    std::function<std::vector<ControllerNodeConfig>()> read_controllers;
 };
 
 // Recovers or formats its log device, then listens.

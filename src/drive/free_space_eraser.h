@@ -6,6 +6,9 @@
 
 namespace vdarray {
 
+// Appends fillers until `end_position` is durable, and updates `remaining_bytes`. One lap overwrites the whole ring.
+Task<> fill_log_ring(LogDevice& device, LogPosition end_position, uint64_t& remaining_bytes);
+
 // Its progress is in memory only. After a restart, the controllers ask again until the catalog records the completion.
 class FreeSpaceEraser {
 public:

@@ -229,6 +229,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
     if (request.presence) {
         presences_[request.controller] = {*request.presence, now, caller.channel.get()};
         directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
+        directory_.set_controller(request.controller, request.presence->node);
     }
     if (request.must_erase_free_space) eraser_.start_erasure();
     DriveHeartbeat::Reply reply{.member = member_,

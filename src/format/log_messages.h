@@ -289,9 +289,10 @@ struct QueryShard {
 struct AnnounceDrive {
     static constexpr MessageType kType = MessageType::kAnnounceDrive;
     struct Reply {
-        std::optional<DriveSlot> new_slot;  // The drive discards its log unless the index stays the same.
+        std::optional<DriveSlot> new_slot;         // The drive discards its log unless the index stays the same.
+        std::optional<ControllerNodeConfig> peer;  // For a spare: the other controller, if it runs.
 
-        VDARRAY_TAGGED_FIELDS(new_slot)
+        VDARRAY_TAGGED_FIELDS(new_slot, peer)
     };
 
     DriveNodeConfig node;
@@ -300,8 +301,9 @@ struct AnnounceDrive {
     uint64_t data_capacity = 0;
     std::string local_disk_error;  // Only of a spare.
     bool was_replaced = false;     // Likewise.
+    bool is_erasing_log = false;   // Likewise. It takes no slot until it has overwritten the log of its former one.
 
-    VDARRAY_TAGGED_FIELDS(node, refusal, slot_generation, data_capacity, local_disk_error, was_replaced)
+    VDARRAY_TAGGED_FIELDS(node, refusal, slot_generation, data_capacity, local_disk_error, was_replaced, is_erasing_log)
 };
 
 }  // namespace vdarray

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/spare_plan.h"
+#include "simulation/extra_nodes.h"
 #include "simulation/spare_schedules.h"
 
 namespace vdarray {
@@ -286,6 +287,104 @@ TEST(SpareTest, ReplacesADriveWithAFailedLocalDiskAndDoesNotReuseIt) {
         EXPECT_EQ(count_available_spares(script.scenario.get_status(0).value()), 0);
     };
     expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ReplacesADriveThatExitsAfterEachRestart) {
+    const auto steps = [](Script& script) {
+        const auto is_replaced = [&] { return script.scenario.array.drives[3].get_host() == "spare-00"; };
+        for (int restart_count = 0; restart_count < 10; ++restart_count) {
+            const Script::FaultId fault = script.injector.crash_drive(3, CrashMode::kKill);
+            if (script.context.wait_until(is_replaced, kSimulatedSpareTimeout / 2)) break;
+            script.injector.heal(fault);
+            if (script.context.wait_until(is_replaced, kSimulatedSpareTimeout / 2)) break;
+        }
+        EXPECT_TRUE(is_replaced());
+        script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, KeepsADriveThatWorksForTheTimeoutBetweenItsFailures) {
+    const auto steps = [](Script& script) {
+        for (int restart_count = 0; restart_count < 4; ++restart_count) {
+            const Script::FaultId fault = script.injector.crash_drive(3, CrashMode::kKill);
+            script.wait_for(kSimulatedSpareTimeout / 2);
+            script.injector.heal(fault);
+            expect_no_replacement(script);
+        }
+    };
+    expect_no_violation(steps, 1);
+}
+
+TEST(SpareTest, ReplacedDriveOverwritesItsLogBeforeItIsAvailable) {
+    const auto steps = [](Script& script) {
+        const Script::FaultId original = replace_drives(script, {0}).front();
+        SimulatedDevice& device = script.scenario.array.drive_nodes[0].device;
+        const SimulatedDevice::Contents former_contents = device.contents;
+        script.injector.heal(original);
+        expect_spare_state(script.scenario, "drive-00", SpareState::kAvailable);
+        size_t remaining_block_count = 0;
+        for (const auto& [index, block] : former_contents) {
+            const bool is_zero = std::ranges::all_of(block, [](auto byte) { return byte == decltype(byte){}; });
+            remaining_block_count += index >= kLogRingOffset / kBlockSize && !is_zero &&
+                                     device.contents.contains(index) &&
+                                     std::ranges::equal(block, device.contents.at(index));
+        }
+        EXPECT_EQ(remaining_block_count, 0);
+    };
+    expect_no_violation(steps, 1);
+}
+
+// Replaces `controller` with a process at another address, and returns that process.
+SimulatedController& move_controller(Script& script, ControllerIndex controller) {
+    script.crash_controller(controller);
+    return dynamic_cast<SimulatedController&>(start_extra_controller(script.scenario, controller).node);
+}
+
+void expect_status(Script& script, SimulatedController& controller, const std::string& description,
+                   const std::function<bool(const ArrayStatus&)>& predicate) {
+    script.scenario.expect_within("moved controller", 30s, [&]() -> std::string {
+        const auto get_status = [](ControllerNode& node) { return node.get_status(); };
+        const std::optional<ArrayStatus> status = script.context.try_run_task(controller.call(get_status), 2s).value();
+        return status && predicate(*status) ? "" : "expected " + description;
+    });
+}
+
+bool has_available_spare(const ArrayStatus& status) { return count_available_spares(status) == 1; }
+bool has_catalog_owner(const ArrayStatus& status) { return status.catalog_shard.owner.has_value(); }
+
+void expect_no_violation_without_load(std::function<void(Script&)> steps, size_t spare_count) {
+    const RunOptions options = make_spare_options({.steps = std::move(steps), .flush_age = 1s}, spare_count);
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
+TEST(SpareTest, SparesAndTheirSlotsFollowAControllerToItsNewAddress) {
+    const auto steps = [](Script& script) {
+        replace_drives(script, {0, 1});
+        replace_drives(script, {2});
+        SimulatedController& controller = move_controller(script, 1);
+        expect_status(script, controller, "an available spare", has_available_spare);
+        script.wait_for(2s);
+        script.crash_controller(0);
+        controller.crash(CrashMode::kKill);
+        controller.start();
+        expect_status(script, controller, "a leader", has_catalog_owner);
+    };
+    expect_no_violation_without_load(steps, 4);
+}
+
+TEST(SpareTest, SpareFindsAMovedControllerInItsChangedFile) {
+    const auto steps = [](Script& script) {
+        SimulatedDrive& spare = script.scenario.array.drive_nodes.back();
+        spare.crash(CrashMode::kKill);
+        spare.own_config = script.context.config;
+        spare.start();
+        script.crash_controller(0);
+        SimulatedController& controller = move_controller(script, 1);
+        spare.own_config->controllers = controller.own_config->controllers;
+        expect_status(script, controller, "an available spare", has_available_spare);
+    };
+    expect_no_violation_without_load(steps, 1);
 }
 
 TEST(SpareTest, ReplacesADriveWithAHungLogDevice) {

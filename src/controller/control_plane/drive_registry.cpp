@@ -180,7 +180,8 @@ Result<AnnounceDrive::Reply> DriveRegistry::handle_announcement(const NodeIdenti
     if (new_slot && (!is_former_drive || can_assign_former_drive(*new_slot))) return AnnounceDrive::Reply{new_slot};
     if (slot.is_spare()) {
         spares_.record_announcement(drive, announcement);
-        return AnnounceDrive::Reply{};
+        const std::optional<ControllerPresence> peer = drives_.get_last_survey().peer;
+        return AnnounceDrive::Reply{.peer = peer ? std::optional(peer->node) : std::nullopt};
     }
     if (slot.index >= config->drives.size()) {
         return make_error(StatusCode::kNotFound,

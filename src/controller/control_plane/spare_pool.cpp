@@ -28,7 +28,8 @@ void SparePool::record_announcement(const NodeIdentity& drive, const AnnounceDri
     Entry& entry = entries_[drive.name];
     const Instant now = runtime_.executor.get_time();
     if (std::exchange(entry.process_id, drive.process_id) != drive.process_id) entry.fault_expiry_time = Instant::min();
-    const SpareState state = drive.index != kSpareIndex              ? SpareState::kReplaced
+    const bool has_former_log = drive.index != kSpareIndex || announcement.is_erasing_log;
+    const SpareState state = has_former_log                          ? SpareState::kReplaced
                              : announcement.local_disk_error.empty() ? SpareState::kAvailable
                                                                      : SpareState::kFaulty;
     entry.status = {announcement.node,         state,        announcement.local_disk_error, announcement.data_capacity,
@@ -66,19 +67,32 @@ std::vector<SpareStatus> SparePool::list_spares() const {
 Task<> SparePool::measure_failure_durations() {
     while (true) {
         co_await sleep_for(kMeasurementInterval);
-        std::map<std::string, Duration> previous_durations = std::exchange(failure_durations_, {});
+        const std::map<std::string, FailureHistory> previous_histories = std::exchange(failure_histories_, {});
         if (!catalog_.get_snapshot() || get_remaining_maintenance_duration() > 0s) continue;
         const std::shared_ptr<const Config> config = runtime_.directory->get_config();
         for (size_t index = 0; index < drives_.get_drive_group_count() * kDriveGroupSize; ++index) {
             const DriveGroup& drive_group = drives_.get_drive_group(index / kDriveGroupSize);
             // After an outage of the drive group or of this controller, the last drives to return get the full timeout.
-            if (count_slots(drive_group.get_responding_slots()) < kFenceQuorum ||
-                !has_failed(drive_group, index % kDriveGroupSize))
-                continue;
+            if (count_slots(drive_group.get_responding_slots()) < kFenceQuorum) continue;
             const std::string& name = config->drives[index].name;
-            failure_durations_[name] = previous_durations[name] + kMeasurementInterval;
+            const auto previous = previous_histories.find(name);
+            FailureHistory history = previous == previous_histories.end() ? FailureHistory() : previous->second;
+            if (has_failed(drive_group, index % kDriveGroupSize)) {
+                history.has_failed_again |= std::exchange(history.working_duration, 0s) > 0s;
+                history.failed_duration += kMeasurementInterval;
+            } else {
+                history.working_duration += kMeasurementInterval;
+            }
+            if (history.failed_duration > 0s && history.working_duration <= config_.drive.spare_timeout)
+                failure_histories_[name] = history;
         }
     }
+}
+
+// The first return of a drive ends its eviction. A later one does not, because the eviction can take longer than each
+// of its failures.
+bool SparePool::FailureHistory::is_overdue(Duration timeout, bool is_evicted) const {
+    return failed_duration > timeout && (working_duration == 0s || (has_failed_again && is_evicted));
 }
 
 std::vector<uint16_t> SparePool::list_overdue_drives() const {
@@ -86,8 +100,10 @@ std::vector<uint16_t> SparePool::list_overdue_drives() const {
     if (get_remaining_maintenance_duration() > 0s) return indexes;
     const std::shared_ptr<const Config> config = runtime_.directory->get_config();
     for (size_t index = 0; index < config->drives.size(); ++index) {
-        const auto entry = failure_durations_.find(config->drives[index].name);
-        if (entry != failure_durations_.end() && entry->second > config_.drive.spare_timeout) indexes.push_back(index);
+        const auto entry = failure_histories_.find(config->drives[index].name);
+        if (entry == failure_histories_.end()) continue;
+        const bool is_evicted = std::ranges::count(catalog_.get_snapshot()->topology.evicted_drives, index) > 0;
+        if (entry->second.is_overdue(config_.drive.spare_timeout, is_evicted)) indexes.push_back(index);
     }
     return indexes;
 }

@@ -17,7 +17,8 @@ public:
     // Sorted by name. Has each node without a slot that has announced itself, or that the configuration file lists.
     std::vector<SpareStatus> list_spares() const;
 
-    // The indexes of the drives that have been failed for drive.spare_timeout, outside announced maintenance.
+    // The indexes of the drives that have been failed for drive.spare_timeout, outside announced maintenance. Failures
+    // add up until a drive has worked for that long, because a supervisor restarts one that exits on a device error.
     std::vector<uint16_t> list_overdue_drives() const;
     Duration get_remaining_maintenance_duration() const;
 
@@ -34,14 +35,22 @@ private:
         Instant fault_expiry_time = Instant::min();
     };
 
+    struct FailureHistory {
+        Duration failed_duration{};
+        Duration working_duration{};  // Since the last failure.
+        bool has_failed_again = false;
+
+        bool is_overdue(Duration timeout, bool is_evicted) const;
+    };
+
     Task<> measure_failure_durations();
 
     Runtime runtime_;
     const Config& config_;
     const DriveWatcher& drives_;
     const CatalogService& catalog_;
-    std::map<std::string, Entry> entries_;               // By name.
-    std::map<std::string, Duration> failure_durations_;  // By name, so that a slot's new holder starts at zero.
+    std::map<std::string, Entry> entries_;                     // By name.
+    std::map<std::string, FailureHistory> failure_histories_;  // By name, so that a slot's new holder starts at zero.
     Instant reuse_deadline_ = Instant::min();
     TaskScope tasks_;
 };
