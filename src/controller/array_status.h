@@ -112,9 +112,10 @@ struct ControllerStatus {
     std::vector<uint8_t> reachable_slots;
     std::optional<KeyFileStatus> key_file;  // Absent without a report from the controller.
     Release release;
+    std::optional<bool> has_replica;  // In its configuration file, as last reported. Absent from release 0.6.
 
     VDARRAY_TAGGED_FIELDS(state, is_leader, bucket_identity, host_paths, reachable_slots, traffic, attached_volumes,
-                          fitness, late_percentage, failback_delay, object_store, key_file, release)
+                          fitness, late_percentage, failback_delay, object_store, key_file, release, has_replica)
 };
 
 struct DriveStatus {

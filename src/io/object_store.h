@@ -11,6 +11,7 @@ namespace vdarray {
 struct FileEntry {
     std::string name;
     uint64_t size = 0;
+    bool is_archived = false;  // An object whose storage class refuses a GET.
 };
 
 struct ObjectListing {

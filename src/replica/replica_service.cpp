@@ -146,9 +146,12 @@ Task<Status> ReplicaService::load_newest_point() {
 }
 
 Task<Result<bool>> ReplicaService::is_manifest_listed(RestorePointKey key) const {
-    const auto keys = co_await list_restore_point_manifests(replica_, format_restore_point_key(key));
-    CO_RETURN_IF_ERROR(keys.status());
-    co_return !keys->empty();
+    const std::string name = format_restore_point_key(key);
+    const Result<ObjectListing> page =
+        co_await retry_request(replica_.random, [&] { return replica_.object_store.list_objects(name, ""); });
+    CO_RETURN_IF_ERROR(page.status());
+    co_return std::ranges::any_of(page->objects,
+                                  [&](const FileEntry& object) { return object.name == name && !object.is_archived; });
 }
 
 Task<Result<ReplicaService::ManifestKeys>> ReplicaService::list_manifests() const {
@@ -222,15 +225,20 @@ Task<Status> ReplicaService::publish_point(PublishedPointPointer point, PointSeg
 void ReplicaService::set_point(PublishedPointPointer point, PointSegments segments) {
     point_ = std::move(point);
     point_segments_ = std::move(segments);
-    options_.progress =
-        point_ ? ReplicaProgress{point_->manifest.time_ms, point_->complete_time_ms} : ReplicaProgress{};
+    options_.progress = point_ ? ReplicaProgress{point_->manifest.time_ms, point_->complete_time_ms,
+                                                 get_replica_location(options_.config)}
+                               : ReplicaProgress{};
 }
 
 Status ReplicaService::record_loss(const std::string& description) {
     set_point(nullptr, {});
+    oldest_point_time_ms_ = 0;
     copier_.set_copied_segments({});
     next_copy_time_ = Instant::min();
-    return make_error(StatusCode::kDataLoss, "the replica has lost {}; check its lifecycle rules", description);
+    return make_error(
+        StatusCode::kDataLoss,
+        "the replica has lost {}; check its lifecycle rules, which must neither delete nor archive objects",
+        description);
 }
 
 Task<> ReplicaService::run_progress_updates() {
@@ -257,13 +265,18 @@ Duration ReplicaService::get_sweep_interval() const {
 
 Task<Status> ReplicaService::sweep_replica() {
     const RestorePointKey key = point_->manifest.key;
+    const uint64_t newest_time_ms = point_->manifest.time_ms;
     const PointSegments newest = point_segments_;
     const Status manifest_status = (co_await read_restore_point_manifest(replica_, key)).status();
     if (!manifest_status.ok() && !is_damage(manifest_status)) co_return manifest_status;
-    Result<PointSegments> oldest = PointSegments();
+    Result<OldestPoint> oldest = OldestPoint();
     if (manifest_status.ok()) oldest = co_await expire_points(key);
-    const Result<SweepResult> sweep = co_await sweep_strips(replica_, newest, oldest.value_or(PointSegments()));
+    const PointSegments oldest_segments = oldest.ok() ? oldest->segments : PointSegments();
+    const Result<SweepResult> sweep = co_await sweep_strips(replica_, newest, oldest_segments);
     CO_RETURN_IF_ERROR(sweep.status());
+    // The sweep has checked only these two restore points.
+    const bool is_oldest_whole = oldest.ok() && oldest->time_ms != 0 && sweep->absent_oldest_strip_count == 0;
+    oldest_point_time_ms_ = is_oldest_whole ? oldest->time_ms : newest_time_ms;
     if (sweep->absent_strip_count > 0 || !manifest_status.ok()) {
         copies_.cancel_all();
         record_copy_status(record_loss(manifest_status.ok() ? fmt::format("{} strip(s)", sweep->absent_strip_count)
@@ -273,7 +286,7 @@ Task<Status> ReplicaService::sweep_replica() {
     co_return oldest.ok() ? sweep->deletion_status : oldest.status();
 }
 
-Task<Result<PointSegments>> ReplicaService::expire_points(RestorePointKey newest_key) {
+Task<Result<ReplicaService::OldestPoint>> ReplicaService::expire_points(RestorePointKey newest_key) {
     CO_RETURN_IF_ERROR(co_await check_bucket_is_separate());
     Result<ManifestKeys> keys = co_await list_manifests();
     CO_RETURN_IF_ERROR(keys.status());
@@ -284,15 +297,16 @@ Task<Result<PointSegments>> ReplicaService::expire_points(RestorePointKey newest
             format_restore_point_key(*keys->foreign_key));
     }
     std::erase_if(keys->own_keys, [&](const RestorePointKey& key) { return key > newest_key; });
-    if (keys->own_keys.empty() || options_.runtime.is_fork_running()) co_return PointSegments();
+    if (keys->own_keys.empty() || options_.runtime.is_fork_running()) co_return OldestPoint();
     const uint64_t now_ms = replica_.executor.get_unix_time_ms();
     const uint64_t expiry_time_ms = now_ms - std::min<uint64_t>(now_ms, options_.config.replica.retention / 1ms);
     const Result<RestorePointManifest> oldest =
         co_await delete_expired_manifests(replica_, keys->own_keys, expiry_time_ms);
     CO_RETURN_IF_ERROR(oldest.status());
-    oldest_point_time_ms_ = oldest->time_ms;
-    if (point_ && point_->manifest.key == oldest->key) co_return point_segments_;
-    co_return co_await segment_reader_.read_from_replica(*oldest);
+    if (point_ && point_->manifest.key == oldest->key) co_return OldestPoint{oldest->time_ms, point_segments_};
+    Result<PointSegments> segments = co_await segment_reader_.read_from_replica(*oldest);
+    CO_RETURN_IF_ERROR(segments.status());
+    co_return OldestPoint{oldest->time_ms, *std::move(segments)};
 }
 
 }  // namespace vdarray

@@ -38,6 +38,11 @@ private:
         std::optional<RestorePointKey> foreign_key;  // A fork of the array has uploaded it.
     };
 
+    struct OldestPoint {
+        uint64_t time_ms = 0;
+        PointSegments segments;
+    };
+
     Task<> run_copies();
     bool is_copy_due() const;
     // Finds the replica's newest restore point, or checks that it is still there.
@@ -58,8 +63,8 @@ private:
 
     Task<> run_sweeps();
     Task<Status> sweep_replica();
-    // Gives the segments of the oldest remaining restore point, or none if no strip is due for deletion.
-    Task<Result<PointSegments>> expire_points(RestorePointKey newest_key);
+    // Gives the oldest remaining restore point, or no segments if no strip is due for deletion.
+    Task<Result<OldestPoint>> expire_points(RestorePointKey newest_key);
     Duration get_sweep_interval() const;
 
     const Options options_;

@@ -29,6 +29,18 @@ bool is_expired(const StripKey& key, const PointSegments& newest, const PointSeg
            !oldest[key.shard]->contains_segment(key.segment) && !newest[key.shard]->contains_segment(key.segment);
 }
 
+bool contains_readable_strip(const PointSegments& point, const StripKey& key, const FileEntry& object) {
+    return key.shard < point.size() && !object.is_archived && point[key.shard]->contains_strip(key, object.size);
+}
+
+uint64_t count_strips(const PointSegments& point) {
+    uint64_t count = 0;
+    for (const auto& shard : point) {
+        for (const ListedSegment& segment : shard->segments) count += segment.id.get_width();
+    }
+    return count;
+}
+
 Task<Status> sweep_drive(Runtime replica, uint16_t drive, const PointSegments& newest, const PointSegments& oldest,
                          SweepResult& result) {
     ObjectPager pager(replica.object_store, get_drive_prefix(newest.front()->address.array_id, drive));
@@ -39,7 +51,8 @@ Task<Status> sweep_drive(Runtime replica, uint16_t drive, const PointSegments& n
         for (const FileEntry& object : *page) {
             const std::optional<StripKey> key = parse_object_key(object.name);
             if (!key || key->shard >= newest.size()) continue;
-            result.absent_strip_count -= newest[key->shard]->contains_strip(*key, object.size);
+            result.absent_strip_count -= contains_readable_strip(newest, *key, object);
+            result.absent_oldest_strip_count -= contains_readable_strip(oldest, *key, object);
             if (is_expired(*key, newest, oldest)) expired_keys.push_back(object.name);
         }
         if (result.deletion_status.ok()) result.deletion_status.Update(co_await delete_objects(replica, expired_keys));
@@ -82,10 +95,7 @@ Task<Result<RestorePointManifest>> delete_expired_manifests(Runtime replica, std
 }
 
 Task<Result<SweepResult>> sweep_strips(Runtime replica, PointSegments newest, PointSegments oldest) {
-    SweepResult result;
-    for (const auto& shard : newest) {
-        for (const ListedSegment& segment : shard->segments) result.absent_strip_count += segment.id.get_width();
-    }
+    SweepResult result{count_strips(newest), count_strips(oldest)};
     std::vector<Task<Status>> sweeps;
     while (sweeps.size() < replica.directory->get_drive_count())
         sweeps.push_back(sweep_drive(replica, sweeps.size(), newest, oldest, result));

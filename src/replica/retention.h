@@ -20,7 +20,9 @@ Task<Result<RestorePointManifest>> delete_expired_manifests(Runtime replica, std
                                                             uint64_t time_ms);
 
 struct SweepResult {
-    uint64_t absent_strip_count = 0;  // Of the newest restore point. Includes the objects with a wrong size.
+    // These include the objects that are archived or have a wrong size.
+    uint64_t absent_strip_count = 0;  // Of the newest restore point.
+    uint64_t absent_oldest_strip_count = 0;
     Status deletion_status;
 };
 

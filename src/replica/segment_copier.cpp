@@ -28,7 +28,7 @@ Task<Status> list_strip_range(Runtime replica, const ShardSegments& shard, Strip
         CO_RETURN_IF_ERROR(page.status());
         for (const FileEntry& object : page->objects) {
             const std::optional<StripKey> key = parse_object_key(object.name);
-            if (key && shard.contains_strip(*key, object.size)) listed_keys.insert(*key);
+            if (key && !object.is_archived && shard.contains_strip(*key, object.size)) listed_keys.insert(*key);
         }
         if (!page->is_truncated || page->objects.empty() || page->objects.back().name <= start_after) break;
         start_after = page->objects.back().name;

@@ -84,6 +84,68 @@ TEST(ReplicaTest, ReportedRestorePointSurvivesRandomFaultsAndTheLossOfTheRegion)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed=" << seed;
 }
 
+std::optional<ReplicaStatus> get_replica_status(Scenario& scenario, ControllerIndex controller) {
+    return scenario.get_status(controller).value_or(ArrayStatus()).catalog_shard.replica;
+}
+
+void run_with_replica(const std::function<void(Script&)>& steps) {
+    RunOptions options = make_run_options({.steps = [&](Script& script) {
+        script.write(script.connect(0));
+        wait_for_replica(script.scenario, Instant(script.context.get_time()));
+        steps(script);
+    }});
+    options.edit_tunables = [edit = options.edit_tunables](Tunables& tunables) {
+        edit(tunables);
+        enable_replica(tunables);
+        tunables.config.replica.retention = 1h;
+    };
+    expect_no_violation(options, /*seed_count=*/1);
+}
+
+TEST(ReplicaTest, OldestReportedRestorePointHasItsStrips) {
+    run_with_replica([](Script& script) {
+        SimulatedBucket& bucket = script.context.replica_bucket;
+        const uint64_t first_time_ms = get_replica_status(script.scenario, 0).value().point_time_ms;
+        const std::string manifest_prefix = get_restore_points_prefix(script.scenario.array_id);
+        while (std::next(bucket.objects.lower_bound(manifest_prefix))->first.starts_with(manifest_prefix))
+            bucket.objects.erase(bucket.objects.lower_bound(manifest_prefix));
+        const SimulatedBucket::Objects first_objects = bucket.objects;
+        for (int count = 0; count < 20; ++count) {
+            script.write(script.connect(0));
+            script.wait_for(500ms);
+        }
+        script.wait_for(1min);
+        EXPECT_EQ(get_replica_status(script.scenario, 0).value().oldest_point_time_ms, first_time_ms);
+        // One drive's strips that the array no longer needs. Parity keeps the block map readable.
+        const auto strip = std::ranges::find_if(first_objects, [&](const auto& object) {
+            return parse_object_key(object.first) &&
+                   !script.context.simulation.get_bucket().objects.contains(object.first);
+        });
+        ASSERT_NE(strip, first_objects.end());
+        std::erase_if(bucket.objects, [&](const auto& object) {
+            return first_objects.contains(object.first) && parse_object_key(object.first) &&
+                   !script.context.simulation.get_bucket().objects.contains(object.first) &&
+                   parse_object_key(object.first)->drive == parse_object_key(strip->first)->drive;
+        });
+        script.wait_for(1min);
+        EXPECT_GT(get_replica_status(script.scenario, 0).value().oldest_point_time_ms, first_time_ms);
+    });
+}
+
+TEST(ReplicaTest, ArchivedStripsAreCopiedAgain) {
+    run_with_replica([](Script& script) {
+        SimulatedBucket& bucket = script.context.replica_bucket;
+        script.wait_for(5s);
+        for (const auto& [key, data] : bucket.objects) {
+            if (parse_object_key(key)) bucket.archived_keys.insert(key);
+        }
+        const size_t archived_count = bucket.archived_keys.size();
+        script.wait_for(1min);
+        EXPECT_LT(bucket.archived_keys.size(), archived_count);
+        EXPECT_NE(get_replica_status(script.scenario, 0).value().point_time_ms, 0);
+    });
+}
+
 // Collection replaces the segments of each restore point long before they are copied.
 TEST(ReplicaTest, SlowReplicaAdvancesUnderContinuousWrites) {
     const auto run_schedule = [](Scenario& scenario) {

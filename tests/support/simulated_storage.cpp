@@ -238,6 +238,7 @@ public:
             if (bucket.faults.is_full) return make_error(StatusCode::kFailedPrecondition, "the quota is exceeded");
             if (bucket.on_change && objects.get() == &bucket.objects) bucket.on_change(key, &data);
             (*objects)[key] = data;
+            bucket.archived_keys.erase(key);
             return Status();
         };
         const uint64_t bandwidth = parse_object_key(key) ? bucket_.strip_upload_bandwidth : 0;
@@ -268,7 +269,8 @@ public:
                 for (; entry != objects->end() && entry->first.starts_with(prefix); ++entry) {
                     listing.is_truncated = listing.objects.size() == bucket.page_size;
                     if (listing.is_truncated) break;
-                    listing.objects.push_back({entry->first, entry->second.size()});
+                    listing.objects.push_back(
+                        {entry->first, entry->second.size(), bucket.archived_keys.contains(entry->first)});
                 }
                 return listing;
             });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "drive/local_disk.h"
 #include "io/object_store.h"
@@ -127,6 +128,7 @@ public:
     using Objects = std::map<std::string, Buffer>;
 
     Objects objects;
+    std::set<std::string> archived_keys;  // Listed as archived until their next PUT.
     std::map<std::string, std::shared_ptr<Objects>>
         other_buckets;  // By the host that reaches it in place of `objects`.
     LatencyModel latency{.minimum = 1ms, .maximum = 10ms, .spike_maximum = 1s};

@@ -25,6 +25,12 @@ void check_replica(HealthAssessment& assessment) {
         add_warning("the replica cannot be updated: " + replica->copy_error,
                     "Check the service, the free space and the keys of [replica]. Copying resumes by itself.");
     }
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        if (assessment.status.controllers[index].has_replica != false) continue;
+        add_warning(fmt::format("{} was started without [replica], so nothing is replicated while it leads",
+                                config.controllers[index].name),
+                    "Give both controllers the same [replica] in their configuration files, and restart that one.");
+    }
     if (report.is_replica_stale) {
         add_warning(replica->point_time_ms == 0
                         ? "the replica has no known restore point"
