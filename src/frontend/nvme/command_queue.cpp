@@ -97,10 +97,27 @@ void CommandQueue::on_pdu_end(bool is_data_intact) {
         if (active.missing_size == 0) finish_transfer(receiving_index_);
         return;
     }
+    const bool needs_transfer = get_direction(active.command) == Direction::kToController && active.data.empty();
+    needs_transfer&& active.transfer_size > 0 ? authorize_transfer(receiving_index_) : admit_command(receiving_index_);
+}
+
+void CommandQueue::authorize_transfer(CommandIndex index) {
+    commands_[index].transfer_size <= kMaxInCapsuleSize ? admit_command(index)
+                                                        : reject_command(index, CommandStatus::kInvalidField);
+}
+
+void CommandQueue::reject_command(CommandIndex index, CommandStatus status) {
+    send_completion(get_command(index).command_id, status, 0);
+    commands_[index].measurement = {};
+    free_indexes_.push_back(index);
+}
+
+void CommandQueue::admit_command(CommandIndex index) {
+    const ActiveCommand& active = commands_[index];
     const Reservation reservation{get_account(active.command), active.transfer_size};
     const std::pair key(reservation.account, reservation.is_small_transfer());
-    if (commands_awaiting_budget_.contains(key) || !try_start_command(receiving_index_)) {
-        commands_awaiting_budget_[key].push_back(receiving_index_);
+    if (commands_awaiting_budget_.contains(key) || !try_start_command(index)) {
+        commands_awaiting_budget_[key].push_back(index);
         add_unreserved_input(active.data.size());
     }
 }

@@ -33,6 +33,13 @@ protected:
 
     // Only the command itself has arrived. It may now wait for memory and for its data.
     virtual void on_command_arrival(CommandIndex /*index*/) {}
+    // The command's data is not in its capsule, so the host can hold its memory by never sending it. Must lead to
+    // admit_command, reject_command or close. By default, only a transfer that would fit a capsule is admitted.
+    virtual void authorize_transfer(CommandIndex index);
+    // Lets the command wait for memory and for its data.
+    void admit_command(CommandIndex index);
+    // Completes a command that has not been admitted.
+    void reject_command(CommandIndex index, CommandStatus status);
     // Returns the most requests that the command submits at once. Each is charged.
     virtual size_t get_max_request_count(const Command& /*command*/) const { return 1; }
     // All data of the command has arrived. Must lead to complete_command, complete_with_data or close.

@@ -93,6 +93,19 @@ private:
         arrivals_[index] = {find_visible_volume(get_command(index).namespace_id) != nullptr};
     }
 
+    void authorize_transfer(CommandIndex index) override {
+        if (get_command(index).opcode == kFabricsOpcode) return AuthenticatingQueue::authorize_transfer(index);
+        if (arrivals_[index].was_visible) return admit_command(index);
+        spawn(authorize_with_confirmed_catalog(index));
+    }
+
+    Task<> authorize_with_confirmed_catalog(CommandIndex index) {
+        update_catalog(co_await wait_for_catalog());
+        if (find_visible_volume(get_command(index).namespace_id) != nullptr) co_return admit_command(index);
+        reject_command(index,
+                       is_access_denied_ ? CommandStatus::kAuthenticationRequired : CommandStatus::kInvalidNamespace);
+    }
+
     // A command can wait here across a revocation and the next grant, or a preemption and the next registration.
     void mark_revoked_commands(const Catalog& next_catalog) {
         if (!has_active_commands()) return;

@@ -184,6 +184,17 @@ TEST_F(NvmeIoTest, WritesBeyondTheBudgetWaitWithoutBlockingRequestedData) {
     EXPECT_EQ(array.request_counts[0], kCommandCount);
 }
 
+TEST_F(NvmeIoTest, NoDataIsRequestedForANamespaceThatTheHostDoesNotSee) {
+    TestQueue& queue = add_io_queue(association);
+    for (size_t index = 0; index < 2 * kMaxQueueSize; ++index) {
+        queue.send_command(make_io_command(IoOpcode::kWrite, volume + 1 + index, 0, kMaxDataSize));
+        ASSERT_EQ(queue.receive_result().status, CommandStatus::kInvalidNamespace);
+    }
+    Command command = make_admin_command(AdminOpcode::kSetFeatures);
+    command.data.length = kMaxDataSize;
+    EXPECT_EQ(association.admin.execute_command(command).status, CommandStatus::kInvalidField);
+}
+
 TEST_F(NvmeIoTest, StalledWritesBlockNeitherReadsNorAnotherVolumeOnTheirQueue) {
     const VolumeId other_volume = add_granted_volume("other", 1);
     TestQueue& queue = add_io_queue(association);
@@ -357,11 +368,13 @@ TEST_F(NvmeIoTest, UnprovenWritesGetAPathErrorOnceKeepAlivesStop) {
 }
 
 TEST_F(NvmeIoTest, IdleQueuesThatSpreadTheirMemoryOverVolumesAreDisconnected) {
+    std::vector<VolumeId> ids;
+    while (ids.size() < 100) ids.push_back(add_granted_volume(fmt::format("idle-{}", ids.size()), 0));
     std::vector<TestQueue*> idle_queues;
     for (int queue_index = 0; queue_index < 64; ++queue_index) {
         Association path = create_association();
         TestQueue& queue = *idle_queues.emplace_back(&add_io_queue(path));
-        for (VolumeId id = 1; id <= 100; ++id) queue.send_command(make_io_command(IoOpcode::kWrite, id, 0, 124 * kKiB));
+        for (const VolumeId id : ids) queue.send_command(make_io_command(IoOpcode::kWrite, id, 0, 124 * kKiB));
     }
     simulation.run_for(11s);
     EXPECT_TRUE(std::ranges::any_of(idle_queues, [](TestQueue* queue) { return queue->stream.wait_for_close(1ms); }));
