@@ -11,7 +11,7 @@ namespace vdarray {
 inline bool is_throttled(const Status& status) {
     const auto has_text = [&](const char* text) { return absl::StrContains(status.message(), text); };
     return absl::IsUnavailable(status) &&
-           (has_text("HTTP 503 ") || has_text("HTTP 429 ") || has_text("ThrottlingException"));
+           (has_text("HTTP 503 ") || has_text("HTTP 429 ") || has_text("ThrottlingException") || has_text("SlowDown"));
 }
 
 }  // namespace vdarray

@@ -1,15 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "io/async.h"
 #include "s3/http_client.h"
 
 namespace vdarray {
 
-// Combines the deletions of one iteration of the executor into DeleteObjects requests. The keys of a failed request are
-// deleted one by one unless it was throttled, and a server that keeps refusing the request is sent it only after each
-// kRetryInterval.
+// Combines the deletions of one iteration of the executor into DeleteObjects requests. The keys that fail are
+// deleted one by one unless they were throttled, and a server that keeps refusing the request is sent it only after
+// each kRetryInterval.
 class DeletionBatcher {
 public:
     static constexpr Duration kRetryInterval = 1min;
@@ -34,7 +35,8 @@ private:
 
     void start_batch();
     Task<> run_batch(std::vector<Deletion> deletions);
-    Task<Status> delete_together(const std::vector<Deletion>& deletions);
+    // Returns the error of each key that was not deleted.
+    Task<std::map<std::string, Status>> delete_together(const std::vector<Deletion>& deletions);
     Task<bool> delete_singly(Deletion deletion);
 
     const std::string bucket_url_;

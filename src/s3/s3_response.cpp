@@ -40,7 +40,7 @@ bool is_successful(ObjectOperation operation, const HttpResponse& response) {
         case ObjectOperation::kList:
             return status_code == 200 && has_root_element(response.body, "ListBucketResult");
         case ObjectOperation::kDelete:
-            if (status_code == 200 && is_deletion_complete(response.body)) return true;
+            if (status_code == 200 && has_root_element(response.body, "DeleteResult")) return true;
             break;
         case ObjectOperation::kPut:
             break;
@@ -122,11 +122,15 @@ Result<Buffer> extract_range(const HttpResponse& response, ByteRange range) {
                       range.length, object_size);
 }
 
-bool is_deletion_complete(ByteSpan body) {
+Result<std::map<std::string, std::string>> parse_deletion_errors(ByteSpan body) {
     pugi::xml_document document;
     const bool is_parsed = document.load_buffer(body.data(), body.size());
     const pugi::xml_node result = document.child("DeleteResult");
-    return is_parsed && !result.empty() && result.child("Error").empty();
+    if (!is_parsed || result.empty()) return absl::UnavailableError("the response is no DeleteResult");
+    std::map<std::string, std::string> error_codes;
+    for (const pugi::xml_node error : result.children("Error"))
+        error_codes.emplace(error.child_value("Key"), error.child_value("Code"));
+    return error_codes;
 }
 
 Result<ListingPage> parse_listing_page(ByteSpan body, const std::string& prefix) {

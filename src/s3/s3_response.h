@@ -2,6 +2,8 @@
 // can a proxy.
 #pragma once
 
+#include <map>
+
 #include "io/object_store.h"
 #include "s3/http_client.h"
 
@@ -17,8 +19,9 @@ Status check_response(ObjectOperation operation, const HttpResponse& response);
 // Returns `range` of the object from a successful GET response, which has the whole object if the server ignored Range.
 Result<Buffer> extract_range(const HttpResponse& response, ByteRange range);
 
-// Returns true if a DeleteObjects response reports no error for any key.
-bool is_deletion_complete(ByteSpan body);
+// Returns the error code of each key that a DeleteObjects response reports as not deleted. Fails unless `body` is such
+// a response.
+Result<std::map<std::string, std::string>> parse_deletion_errors(ByteSpan body);
 
 struct ListingPage {
     std::vector<FileEntry> objects;  // Without the keys that fail has_array_key_characters.

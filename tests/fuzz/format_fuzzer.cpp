@@ -67,7 +67,7 @@ void run_parser(Selector selector, ByteSpan bytes) {
             for (const int status_code : {200, 404}) {
                 check_response(ObjectOperation::kGet, {status_code, {}, Buffer::copy_from(bytes)}).IgnoreError();
             }
-            is_deletion_complete(bytes);
+            parse_deletion_errors(bytes).IgnoreError();
             return parse_listing_page(bytes, "").IgnoreError();
         case kFragments:
             return decode_fragment_pair(bytes);

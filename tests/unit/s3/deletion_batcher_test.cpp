@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "frontend/wire.h"
+#include "io/throttling.h"
 #include "support/simulation.h"
 
 namespace vdarray {
@@ -35,12 +36,31 @@ protected:
 
 TEST_F(DeletionBatcherTest, ErrorInASuccessfulResponseIsNotTakenForADeletion) {
     single_response = absl::PermissionDeniedError("denied");
-    for (const char* body :
-         {"<DeleteResult><Error><Key>a</Key></Error></DeleteResult>", "<Error/>", "<DeleteResult>", ""}) {
+    for (const char* body : {"<DeleteResult><Error><Key>c</Key></Error></DeleteResult>",
+                             "<DeleteResult><Error/></DeleteResult>", "<Error/>", "<DeleteResult>", ""}) {
         batch_response = Buffer::copy_from(get_text_bytes(body));
         EXPECT_THAT(delete_two_objects(), Each(single_response.status())) << body;
         EXPECT_THAT(methods, ElementsAre("POST", "DELETE", "DELETE"));
     }
+}
+
+TEST_F(DeletionBatcherTest, OnlyTheFailedKeysOfABatchAreRepeated) {
+    batch_response = Buffer::copy_from(get_text_bytes("<DeleteResult><Error><Key>a</Key></Error></DeleteResult>"));
+    for (const Result<Buffer>& response : {Result<Buffer>(absl::PermissionDeniedError("denied")), batch_response}) {
+        single_response = response;
+        EXPECT_THAT(delete_two_objects(), ElementsAre(testing::Ne(Status()), Status()));
+        EXPECT_THAT(methods, ElementsAre("POST", "DELETE"));
+    }
+}
+
+TEST_F(DeletionBatcherTest, SlowDownWithStatus200IsThrottling) {
+    batch_response = absl::UnavailableError("HTTP 200 SlowDown ()");
+    EXPECT_THAT(delete_two_objects(), Each(batch_response.status()));
+    EXPECT_THAT(methods, ElementsAre("POST"));
+    batch_response = Buffer::copy_from(
+        get_text_bytes("<DeleteResult><Error><Key>a</Key><Code>SlowDown</Code></Error></DeleteResult>"));
+    EXPECT_THAT(delete_two_objects(), ElementsAre(testing::Truly(is_throttled), Status()));
+    EXPECT_THAT(methods, ElementsAre("POST"));
 }
 
 TEST_F(DeletionBatcherTest, ServerWithoutDeleteObjectsGetsSingleDeletions) {
