@@ -10,7 +10,14 @@ constexpr uint64_t kFetchSize = 768 * kKiB;
 constexpr uint64_t kMaxRecordsPerFetch = 512;
 constexpr Duration kConnectTimeout = 50ms;
 
-Task<std::vector<Record>> fetch_run(RecordReader& reader, const RecordRun& run) {
+Task<std::vector<Record>> fetch_records(RecordReader& reader, std::vector<Sequence> sequences, uint64_t size,
+                                        std::atomic<uint64_t>& received_bytes) {
+    std::vector<Record> records = co_await reader.read_records(std::move(sequences));
+    received_bytes.fetch_add(size, std::memory_order_relaxed);
+    co_return records;
+}
+
+Task<std::vector<Record>> fetch_run(RecordReader& reader, const RecordRun& run, std::atomic<uint64_t>& received_bytes) {
     const uint64_t record_count = run.last_sequence + 1 - run.first_sequence;
     const uint64_t records_per_fetch =
         std::clamp<uint64_t>(record_count * kFetchSize / run.size, 1, kMaxRecordsPerFetch);
@@ -18,7 +25,8 @@ Task<std::vector<Record>> fetch_run(RecordReader& reader, const RecordRun& run) 
     for (uint64_t index = 0; index < record_count; index += records_per_fetch) {
         std::vector<Sequence> sequences(std::min(records_per_fetch, record_count - index));
         std::iota(sequences.begin(), sequences.end(), run.first_sequence + index);
-        fetches.push_back(reader.read_records(std::move(sequences)));
+        const uint64_t size = run.size * sequences.size() / record_count;
+        fetches.push_back(fetch_records(reader, std::move(sequences), size, received_bytes));
     }
     std::vector<Record> records;
     records.reserve(record_count);
@@ -61,7 +69,10 @@ Task<BulkLogReader::Outcome<Value>> BulkLogReader::run_reader(size_t drive_group
 
 Task<BulkLogReader::Outcome<std::vector<Record>>> BulkLogReader::read_records(size_t drive_group, RecordSource source,
                                                                               RecordRun run) {
-    return run_reader<std::vector<Record>>(drive_group, std::move(source), std::move(run), fetch_run);
+    return run_reader<std::vector<Record>>(drive_group, std::move(source), std::move(run),
+                                           [this](RecordReader& reader, const RecordRun& started_run) {
+                                               return fetch_run(reader, started_run, received_bytes_);
+                                           });
 }
 
 Task<BulkLogReader::Outcome<Unit>> BulkLogReader::scan_headers(size_t drive_group, RecordSource source,

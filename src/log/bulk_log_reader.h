@@ -1,6 +1,7 @@
 // Reads runs of records from the logs on a background thread, over connections that carry no appends.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <variant>
 
@@ -25,6 +26,8 @@ public:
     Task<Outcome<Unit>> scan_headers(size_t drive_group, RecordSource source, HeaderConsumer consumer);
     // By drive group.
     std::vector<SlotMask> get_unreachable_slots() const;
+    // About how much read_records has received so far, also for unfinished runs. Any thread may call this.
+    uint64_t get_received_bytes() const { return received_bytes_.load(std::memory_order_relaxed); }
 
 private:
     struct Connections {
@@ -42,6 +45,7 @@ private:
     Runtime runtime_;
     const Config& config_;
     std::map<size_t, Connections> connections_;  // By drive group, from its first use.
+    std::atomic<uint64_t> received_bytes_ = 0;
 };
 
 }  // namespace vdarray

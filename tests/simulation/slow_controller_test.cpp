@@ -82,6 +82,51 @@ TEST(SlowLinkTest, ControllerDoesNotYieldAfterItsFaultHasEnded) {
     }
 }
 
+TEST(SlowLinkTest, ControlThreadThatItsOwnWorkDelaysCausesNoTakeover) {
+    const auto steps = [](Script& script) {
+        SimulatedExecutor& thread = script.scenario.array.controllers[0].get_process().get_thread(0).executor;
+        const auto run_updates = [&] {
+            for (int count = 0; count < 100; ++count) {
+                thread.cpu_time += 70ms;
+                thread.consume_cpu_time(70ms);
+                script.wait_for(80ms);
+            }
+        };
+        EXPECT_EQ(count_takeovers(script, run_updates), 0);
+    };
+    EXPECT_EQ(run_seed(1, make_loaded_run_options(steps)).violation, std::nullopt);
+}
+
+TEST(SlowLinkTest, ReplayThatSaturatesTheLinkFinishesWithoutAYield) {
+    for (const uint64_t bandwidth : {12'500'000, 25'000'000}) {
+        const auto steps = [&](Script& script) {
+            const auto get_status = [&] { return script.scenario.get_status(1).value(); };
+            RecordedConnection* connection = script.connect(0);
+            script.set_bucket_reachable(false);
+            for (uint64_t size = 0; size < 5 * bandwidth / 2; size += kMaxRecordPayload) script.write(connection);
+            for (const char* host : {"controller-0", "controller-1"})
+                script.context.network.set_interface_faults(host, {.bandwidth = bandwidth});
+            script.injector.heal_after(script.crash_controller(0), 1s);
+            script.wait_for(1500ms);
+            const Epoch view = get_status().catalog_shard.epoch;
+            script.wait_for(8s);
+            EXPECT_LE(get_status().catalog_shard.epoch.get_counter(), view.get_counter() + 1) << bandwidth;
+            EXPECT_EQ(get_status().shards.at(0).replay_remaining_bytes, 0) << bandwidth;
+            for (const char* host : {"controller-0", "controller-1"})
+                script.context.network.set_interface_faults(host, {});
+            script.set_bucket_reachable(true);
+        };
+        RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .log_size = 256 * kMiB});
+        options.edit_tunables = [edit = options.edit_tunables](Tunables& tunables) {
+            edit(tunables);
+            tunables.config.controller.write_buffer_size = 2 * kGiB;
+            tunables.config.store.strip_size = 8 * kMiB;
+            make_flush_wait_for_bucket(tunables);
+        };
+        EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+    }
+}
+
 TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
     const auto steps = [](Script& script) {
         const auto inject_pauses = [&] {

@@ -18,7 +18,9 @@ constexpr size_t kIgnoredDriveCount = kDriveGroupSize - kFenceQuorum;
 constexpr uint64_t kHighLoad = 2000;
 constexpr double kBusyCpuShare = 0.3;
 constexpr uint64_t kMinBacklogDecrease = 24 * kMiB;  // Over all samples.
-constexpr uint8_t kSuspectPeerPercentage = 25;       // Early enough for a test to end before the peer yields.
+// Over all samples. A link of 100 Mbit/s exceeds it beside the clients' traffic, and one of 20 Mbit/s cannot.
+constexpr uint64_t kMinLogReadBytes = 6 * kMiB;
+constexpr uint8_t kSuspectPeerPercentage = 25;  // Early enough for a test to end before the peer yields.
 
 // The test needs about 100 Mbit/s in each direction, and a quarter of a CPU.
 constexpr Duration kLoadTestInterval = 1s;
@@ -61,7 +63,13 @@ Task<> SpeedMonitor::run_sampling() {
         for (const ShardStatus& shard : options_.collector.get_local_shards()) {
             current_sample_.unflushed_bytes += shard.usage.unflushed_bytes;
         }
+        current_sample_.log_read_bytes = sum_log_read_bytes();
         current_sample_.cpu_wait_time /= interval_count;
+        // Work of this thread, such as catalog updates, delays its view of everything, and the peer would inherit it.
+        const Duration cpu_time = options_.executor.get_cpu_time();
+        if (cpu_time - std::exchange(own_cpu_time_, cpu_time) >=
+            kBusyCpuShare * interval_count * timing_.heartbeat_interval)
+            current_sample_.clear_lateness();
         const Sample sample = std::exchange(current_sample_, {});
         for (size_t count = limit_sample_count(interval_count); count > 0; --count) add_sample(sample);
     }
@@ -97,6 +105,18 @@ bool SpeedMonitor::is_backlog_shrinking() const {
     return samples_.front().unflushed_bytes > samples_.back().unflushed_bytes + kMinBacklogDecrease;
 }
 
+// A replay saturates the network before it can flush anything, and the peer would have to start it again.
+bool SpeedMonitor::is_reading_logs() const {
+    return samples_.back().log_read_bytes > samples_.front().log_read_bytes + kMinLogReadBytes;
+}
+
+uint64_t SpeedMonitor::sum_log_read_bytes() const {
+    uint64_t size = 0;
+    for (const BackgroundThread& thread : options_.context.background_threads)
+        size += thread.log_reader->get_received_bytes();
+    return size;
+}
+
 bool SpeedMonitor::may_be_catching_up() const {
     const uint64_t backlog = samples_.back().unflushed_bytes;
     return backlog > kMinBacklogDecrease &&
@@ -126,11 +146,7 @@ size_t SpeedMonitor::limit_sample_count(size_t interval_count) {
 void SpeedMonitor::add_sample(Sample sample) {
     samples_.pop_front();
     samples_.push_back(std::move(sample));
-    if (is_backlog_shrinking()) {
-        for (Sample& entry : samples_) {
-            entry = {.unflushed_bytes = entry.unflushed_bytes, .cpu_wait_time = entry.cpu_wait_time};
-        }
-    }
+    if (is_backlog_shrinking() || is_reading_logs()) std::ranges::for_each(samples_, &Sample::clear_lateness);
     const std::set<size_t> ignored_drives = find_worst_drives();
     const auto is_late = [&](const Sample& entry) {
         return entry.is_thread_late || entry.is_worker_late ||

@@ -33,10 +33,16 @@ private:
     static constexpr int kMaxLoadTestFailureCount = 2;  // In a row.
 
     struct Sample {
+        void clear_lateness() {
+            late_drives.clear();
+            is_thread_late = is_worker_late = false;
+        }
+
         std::set<size_t> late_drives;
         bool is_thread_late = false;
         bool is_worker_late = false;
         uint64_t unflushed_bytes = 0;
+        uint64_t log_read_bytes = 0;  // Since the start of the process.
         Duration cpu_wait_time{};
     };
 
@@ -45,6 +51,8 @@ private:
     void record_worker_cpu_times(std::vector<Duration> cpu_times);
     bool has_high_load() const;
     bool is_backlog_shrinking() const;
+    bool is_reading_logs() const;
+    uint64_t sum_log_read_bytes() const;
     size_t limit_sample_count(size_t interval_count);
     void add_sample(Sample sample);
     std::set<size_t> find_worst_drives() const;
@@ -62,6 +70,7 @@ private:
     Instant worker_deadline_ = Instant::max();  // For the answers to the last request for a sample.
     std::vector<Duration> worker_cpu_times_;
     Instant cpu_sample_time_;
+    Duration own_cpu_time_{};  // Of the control thread, at the end of the last sample.
     Instant busy_expiry_time_ = Instant::min();
     Instant pause_expiry_time_ = Instant::min();
     int load_test_failure_count_ = kMaxLoadTestFailureCount;
