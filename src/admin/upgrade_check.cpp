@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/frame.h"
+
 namespace vdarray {
 namespace {
 
@@ -36,10 +38,20 @@ Obstacles list_array_obstacles(const Json& status, const Release& release) {
     return obstacles;
 }
 
+// Such a drive has converted its log device, and answers as soon as the other nodes run this release.
+bool is_refused_for_this_release(const Json& status, const Json& drive) {
+    const std::string prefix =
+        fmt::format("{} is refused: the peer uses protocol version {} ", get_node_name(drive), kProtocolVersion);
+    return std::ranges::any_of(status.at("problems"), [&](const Json& problem) {
+        return problem.at("description").get<std::string>().starts_with(prefix);
+    });
+}
+
 // After every drive of a drive group has restarted, takeover needs all 7 to answer. See log/recovery_plan.cpp.
 Obstacles list_full_restart_obstacles(const Json& status) {
     Obstacles obstacles;
     for (const Json& drive : status.at("drives")) {
+        if (is_refused_for_this_release(status, drive)) continue;
         if (drive.at("state") != "up") {
             obstacles.push_back(fmt::format(
                 "{0} is down, and an array whose nodes have all stopped serves again only once every drive answers; "

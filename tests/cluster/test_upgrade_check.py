@@ -26,8 +26,8 @@ def run_against_recording(tmp_path):
             self.end_headers()
             self.wfile.write(json.dumps(server.status).encode())
 
-    def run_cli(state, *arguments):
-        server.status = statuses[state]
+    def run_cli(state, *arguments, problems=()):
+        server.status = statuses[state] | {"problems": [*statuses[state]["problems"], *problems]}
         options = ["--endpoint", f"http://127.0.0.1:{server.server_port}", "--token-file", token_path]
         return run_vdarray(*arguments, *options, check=False)
 
@@ -53,6 +53,14 @@ def test_check_predicts_the_upgrade_from_0_5(run_against_recording, state, expec
     assert ("would come back" in result.stdout) == (not expected_error)
     report = json.loads(run_against_recording(state, "array", "upgrade", "check", "--json").stdout)
     assert (report["method"], report["can_proceed"]) == ("stop_all", not expected_error)
+
+
+@pytest.mark.parametrize("protocol_version, expected_status", [(8, 0), (6, 1)])
+def test_drive_that_already_runs_this_release_is_ready(run_against_recording, protocol_version, expected_status):
+    description = f"drive-03 is refused: the peer uses protocol version {protocol_version} and this node uses version 7"
+    problem = {"severity": "degraded", "description": description, "action": ""}
+    result = run_against_recording("drive_down", "array", "upgrade", "check", problems=[problem])
+    assert result.returncode == expected_status
 
 
 def test_no_single_node_of_0_5_may_restart_with_this_release(run_against_recording):

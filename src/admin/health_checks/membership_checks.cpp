@@ -47,10 +47,11 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
                                    ? kAdmissionAction
                                    : "Start the other drives of its drive group: too few members run to admit it.");
     } else if (is_avoided_by_writes(assessment, index)) {
+        const std::string action_if_slow = health.replacement_obstacle.empty()
+                                               ? fmt::format(" If it stays slow, run `vdarray drive replace {}`.", name)
+                                               : "";
         assessment.add_problem(Health::kDegraded, fmt::format("{} is slow, so writes avoid it", name),
-                               fmt::format("Check its VM, its links and its log device. If it stays slow, run "
-                                           "`vdarray drive replace {}`.",
-                                           name));
+                               "Check its VM, its links and its log device." + action_if_slow);
     }
 }
 

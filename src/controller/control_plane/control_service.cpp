@@ -11,7 +11,11 @@ void set_host_names(const Catalog& catalog, ArrayStatus& status) {
     std::map<std::string_view, std::string_view> names_by_nqn;
     for (const auto& [name, host] : catalog.hosts) names_by_nqn[host.nqn] = name;
     for (ControllerStatus& controller : status.controllers) {
-        for (HostPath& path : controller.host_paths) path.host_name = names_by_nqn[path.nqn];
+        for (HostPath& path : controller.host_paths) {
+            path.host_name = names_by_nqn[path.nqn];
+            const HostAccess access = catalog.resolve_host_access({.address = path.address, .nqn = path.nqn});
+            path.has_volumes = access.is_unrestricted || !access.granted_volumes.empty();
+        }
     }
 }
 

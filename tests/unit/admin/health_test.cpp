@@ -151,6 +151,21 @@ TEST_F(HealthTest, ReplacementNeedsTheArraysBucketAndFiveOtherCompleteDisks) {
     }
 }
 
+TEST_F(HealthTest, ReplacementOfASlowDriveIsAdvisedOnlyIfItIsAccepted) {
+    const auto advises_replacement = testing::Contains(testing::Field(&Problem::action, HasSubstr("replace drive-00")));
+    status.shards[0].slow_member_mask = 1;
+    EXPECT_THAT(get_report().problems, advises_replacement);
+    fail_drive(1);
+    fail_drive(2);
+    EXPECT_NE(get_report().drives[0].replacement_obstacle, "");
+    EXPECT_THAT(get_report().problems, testing::Not(advises_replacement));
+}
+
+TEST_F(HealthTest, SinglePathOfAHostWithoutVolumesIsNoProblem) {
+    status.controllers[0].host_paths = {{.nqn = "granted"}, {.nqn = "unregistered", .has_volumes = false}};
+    EXPECT_THAT(get_report().single_path_hosts[0], testing::ElementsAre("\"granted\""));
+}
+
 TEST_F(HealthTest, WideSegmentsLimitMaintenanceToTwoDrivesOfAPair) {
     for (const size_t index : {0, 7}) fail_drive(index);
     EXPECT_TRUE(get_report().drives[1].can_stop);
