@@ -269,6 +269,8 @@ public:
             volumes.push_back(
                 {{"name", volume.name},
                  {"id", volume.id},
+                 {"wwid", format_wwid(**catalog, volume.id)},
+                 {"labels", volume.labels},
                  {"size_bytes", volume.size_bytes},
                  {"stored_bytes", describe_volume(config_, status, **catalog, volume).at("stored_bytes")},
                  {"snapshot_count", snapshot_counts[volume.id]},

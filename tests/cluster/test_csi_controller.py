@@ -194,6 +194,9 @@ def test_a_detachment_fences_a_renamed_node_but_not_its_next_attachment(plugin, 
 
     attach_volume(plugin, volume_id, new_id, capability)
     detach_volume(plugin, volume_id, old_id)
+    shared_cluster.run_cli("volume", "delete", name, "--force")
+    detach_volume(plugin, volume_id, old_id)
+    shared_cluster.run_cli("volume", "undelete", name)
     assert list_granted_hosts(shared_cluster, name) == [f"{name}-old"]
     detach_volume(plugin, volume_id, new_id)
     assert list_granted_hosts(shared_cluster, name) == []

@@ -1151,6 +1151,8 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         id: {type: integer}
+        wwid: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
         size_bytes: {type: integer}
         stored_bytes: {type: integer}
         snapshot_count: {type: integer}

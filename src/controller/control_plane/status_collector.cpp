@@ -21,6 +21,7 @@ StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, P
       refreshes_(runtime.executor),
       tasks_(runtime.executor) {
     local_report_.controller.release = *runtime.release;
+    local_report_.controller.has_replica = config.replica.is_enabled();
     tasks_.spawn(run_local_collection());
     tasks_.spawn(run_peer_collection());
     for (size_t index = 0; index < workers_.get_background_threads().size(); ++index) {
@@ -135,6 +136,7 @@ Task<> StatusCollector::refresh_peer_report() {
     if (!report.ok()) co_return;
     is_peer_silent_ = false;
     peer_report_ = *std::move(report);
+    does_peer_have_replica_ = peer_report_->controller.has_replica;
     record_usage(peer_report_->shards);
     record_members(peer_report_->shards);
     record_restore_points(peer_report_->shards);

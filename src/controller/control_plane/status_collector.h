@@ -18,6 +18,8 @@ public:
     // True if the other controller left a request for its report unanswered, and has sent none since. One that exits
     // closes the connection at once.
     bool is_peer_silent() const { return is_peer_silent_; }
+    // From its last report, also while it is down.
+    std::optional<bool> does_peer_have_replica() const { return does_peer_have_replica_; }
 
     // False once a worker has not answered for array.failure_timeout, or a background thread for 4 s more.
     bool are_workers_running() const;
@@ -67,6 +69,7 @@ private:
     std::map<ShardId, std::vector<VolumeUsage>> volume_usages_;  // Likewise.
     std::map<ShardId, Instant> oldest_uncopied_change_times_;
     bool is_peer_silent_ = false;
+    std::optional<bool> does_peer_have_replica_;
     int missed_report_count_ = 0;
     std::vector<int> missed_background_report_counts_;  // By thread.
     bool are_workers_linked_to_peer_ = false;
