@@ -161,6 +161,8 @@ Result<ListingPage> parse_listing_page(ByteSpan body, const std::string& prefix)
         if (!absl::SimpleAtoi(contents.child_value("Size"), &object.size)) {
             return make_error(StatusCode::kUnavailable, "the listing has no size for key {}", object.name);
         }
+        const std::string_view storage_class = contents.child_value("StorageClass");
+        object.is_archived = storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE";
         if (!page.objects.empty() && object.name <= page.objects.back().name) {
             return make_error(StatusCode::kFailedPrecondition, "the listing is not sorted: key {} follows {}",
                               object.name, page.objects.back().name);

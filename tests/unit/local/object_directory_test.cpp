@@ -108,7 +108,8 @@ TEST_P(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
     }
     ::waitpid(child, nullptr, 0);
     reopen_directory();
-    EXPECT_THAT(objects->list_objects("", "", 10).objects, testing::ElementsAre(testing::FieldsAre("kept", kMiB)));
+    EXPECT_THAT(objects->list_objects("", "", 10).objects,
+                testing::ElementsAre(testing::FieldsAre("kept", kMiB, false)));
     EXPECT_TRUE(has_object("kept", data));
     EXPECT_EQ(measure_directory(), std::max(GetParam(), kMiB));
 }

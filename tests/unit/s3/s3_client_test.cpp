@@ -142,7 +142,7 @@ TEST_P(S3ClientTest, ConcurrentDeletionsShareRequests) {
     for (int index = 0; index < 1200; ++index) deletions.push_back(client->delete_object(std::to_string(index)));
     EXPECT_THAT(wait_for_result(await_all(std::move(deletions))), testing::Each(Status()));
     EXPECT_THAT(wait_for_result(client->list_objects("", "")).value().objects,
-                ElementsAre(FieldsAre("kept", data.size())));
+                ElementsAre(FieldsAre("kept", data.size(), false)));
     EXPECT_EQ(metrics.get_counter("object_store_requests_total", "", {{"method", "DELETE"}}).Value(), 2);
 }
 
@@ -150,9 +150,9 @@ TEST_P(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
     restart_server({.object_page_size = 2});
     for (const char* key : {"a", "b/3", "b/1", "b/2", "b/4", "c"}) put_object(key, data.get_slice(0, 7));
     EXPECT_THAT(wait_for_result(client->list_objects("b/", "")).value(),
-                FieldsAre(ElementsAre(FieldsAre("b/1", 7), FieldsAre("b/2", 7)), true));
+                FieldsAre(ElementsAre(FieldsAre("b/1", 7, false), FieldsAre("b/2", 7, false)), true));
     EXPECT_THAT(wait_for_result(client->list_objects("b/", "b/2")).value(),
-                FieldsAre(ElementsAre(FieldsAre("b/3", 7), FieldsAre("b/4", 7)), false));
+                FieldsAre(ElementsAre(FieldsAre("b/3", 7, false), FieldsAre("b/4", 7, false)), false));
 }
 
 TEST_P(S3ClientTest, ListingSkipsWholePagesOfForeignKeys) {
@@ -162,7 +162,7 @@ TEST_P(S3ClientTest, ListingSkipsWholePagesOfForeignKeys) {
     restart_server({.object_page_size = 2});
     SeededRandom random(1);
     EXPECT_THAT(wait_for_result(list_all_objects(*client, random, "")).value(),
-                ElementsAre(FieldsAre("a", 7), FieldsAre("c", 7)));
+                ElementsAre(FieldsAre("a", 7, false), FieldsAre("c", 7, false)));
 }
 
 TEST_P(S3ClientTest, DenialOfOneKeyInABatchFailsOnlyItsDeletion) {

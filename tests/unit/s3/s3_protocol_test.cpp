@@ -172,7 +172,7 @@ TEST_F(S3ProtocolTest, ListingFollowsTokensThroughEmptyAndFailedPages) {
     first_responses = {make_page({}, "1+/="), make_response(503, ""), make_page({"p%2Fa+b"}, "2"),
                        make_page({"p%2Fc"})};
     EXPECT_THAT(wait_for_result(client->list_objects("p/", "")).value(),
-                FieldsAre(ElementsAre(FieldsAre("p/c", 2)), false));
+                FieldsAre(ElementsAre(FieldsAre("p/c", 2, false)), false));
     EXPECT_THAT(request, HasSubstr("?continuation-token=1%2B%2F%3D&encoding-type=url&list-type=2&prefix=p%2F "));
 }
 
@@ -251,6 +251,16 @@ TEST_F(S3ProtocolTest, MalformedOrOversizedResponseIsRetryable) {
          {"", "not HTTP\r\n\r\n", "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 99999999999\r\n\r\na"}) {
         response = text;
         EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status())) << text;
+    }
+}
+
+TEST_F(S3ProtocolTest, ListingMarksTheStorageClassesThatRefuseAGet) {
+    for (const auto& [storage_class, is_archived] :
+         {std::pair("STANDARD", false), {"GLACIER_IR", false}, {"GLACIER", true}, {"DEEP_ARCHIVE", true}}) {
+        set_response(200, fmt::format("<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key>"
+                                      "<Size>1</Size><StorageClass>{}</StorageClass></Contents></ListBucketResult>",
+                                      storage_class));
+        EXPECT_EQ(wait_for_result(client->list_objects("", "")).value().objects.at(0).is_archived, is_archived);
     }
 }
 
