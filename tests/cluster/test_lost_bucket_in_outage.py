@@ -1,4 +1,4 @@
-"""Outages in which the bucket loses objects of the durable checkpoint that the drives have already dropped."""
+"""Outages in which the bucket loses objects of the durable checkpoint after collection has replaced its block map."""
 
 import os
 import shutil
@@ -8,7 +8,6 @@ import pytest
 
 from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, wait_until
 from recovery import list_objects
-from slot_file import list_local_strips
 
 HALF_SIZE = 4 * MIB
 FAULTY_DRIVES = DRIVES[5:8]  # More than the parity, but each drive group keeps the 5 members that a takeover needs.
@@ -19,6 +18,10 @@ def cluster(make_cluster):
     return make_cluster().start({"store.flush_age": "200ms", "log.device_size": "128MiB", "store.segment_width": 14})
 
 
+def count_collection_passes(cluster):
+    return cluster.sum_metric("vdarray_store_collection_passes_total", CONTROLLERS)
+
+
 def lose_objects_in_outage(cluster, key_prefix):
     """Leaves the object store stopped. Returns the volume's data, whose second half is older than the outage."""
     cluster.create_volumes("ledger")
@@ -27,14 +30,11 @@ def lose_objects_in_outage(cluster, key_prefix):
         cluster.write_volume("ledger", bytes(data[offset:offset + HALF_SIZE]), offset)
         strips_prefix = cluster.wait_until_flushed()["array_id"] + "/strips/"
     cluster.kill_nodes(OBJECT_STORE)
-    durable_strips = {path.name.replace("+", "-") for path in list_objects(cluster, strips_prefix)}
-
-    def overwrite_and_check_collection():
+    for _ in range(2):  # The first pass can predate the outage.
+        pass_count = count_collection_passes(cluster)
         data[:HALF_SIZE] = os.urandom(HALF_SIZE)
         cluster.write_volume("ledger", bytes(data[:HALF_SIZE]))
-        return not durable_strips <= list_local_strips(cluster).keys()
-
-    wait_until(overwrite_and_check_collection, "the drives drop a strip of the durable checkpoint", interval=0.3)
+        wait_until(lambda: count_collection_passes(cluster) > pass_count, "collection has run during the outage")
     for path in list_objects(cluster, strips_prefix + key_prefix):
         path.unlink()
     return bytes(data)
