@@ -85,6 +85,10 @@ struct ShardStatus {
     uint64_t plaintext_bytes = 0;       // In segments and unflushed records.
     bool is_plaintext_removed = false;  // From the bucket too, except for holds.
 
+    bool has_local_checkpoint = false;  // Always false from release 0.6.
+
+    // If true, the bucket can lack strips that no drive reports as absent.
+    bool has_upload_backlog() const { return has_local_checkpoint || unuploaded_bytes > 0; }
     bool is_stalled(Duration timeout) const { return !problem.empty() || wait.duration > timeout; }
     // True if the shard's load is known and a takeover would be quick.
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
@@ -94,7 +98,7 @@ struct ShardStatus {
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
                           holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
                           snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots, vacated_slot_mask,
-                          replica, unuploaded_bytes)
+                          replica, unuploaded_bytes, has_local_checkpoint)
 };
 
 struct ControllerStatus {

@@ -29,7 +29,8 @@ bool reaches_array_bucket(const DriveStatus& drive) {
 bool can_read_every_strip(const ArrayStatus& status, size_t index) {
     const DriveStatus& drive = status.drives[index];
     return has_every_local_strip(status, index) ||
-           (reaches_array_bucket(drive) && drive.report.local_disk.absent_object_count == 0);
+           (reaches_array_bucket(drive) && drive.report.local_disk.absent_object_count == 0 &&
+            std::ranges::none_of(status.shards, &ShardStatus::has_upload_backlog));
 }
 
 // Whether those of `drives` that satisfy `predicate`, other than `index`, suffice to decode a segment.

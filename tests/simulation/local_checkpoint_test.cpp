@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "admin/health.h"
 #include "catalog/snapshot_edits.h"
 #include "simulation/local_checkpoint_schedules.h"
 #include "simulation/restore_checks.h"
@@ -223,6 +224,26 @@ TEST_P(LocalCheckpointTest, ReleasedPendingHoldsKeepNoSegments) {
         });
         EXPECT_LT(usage.stored_bytes, early_usage.stored_bytes * 3 / 2);
         expect_upload(script);
+    });
+}
+
+TEST_P(LocalCheckpointTest, NoThirdDriveCanStopWhileTheBucketLacksTheBacklog) {
+    run_steps([](Script& script) {
+        const auto can_stop_drive = [&] {
+            const ArrayStatus status = script.scenario.get_status(0).value();
+            return assess_health(*status.config, status).drives[0].can_stop;
+        };
+        for (const size_t index : {1, 2})
+            script.scenario.array.drives[index].directory.error = absl::InternalError("injected local disk error");
+        script.write(script.connect(0));
+        script.wait_for(5s);
+        EXPECT_TRUE(can_stop_drive());
+        auto& denials = script.context.simulation.get_bucket().faults.denials;
+        denials = {{.operation = ObjectOperation::kPut, .prefix = get_strips_prefix(script.scenario.array_id)}};
+        script.write(script.connect(0), 1);
+        script.wait_for(2s);
+        EXPECT_FALSE(can_stop_drive());
+        denials.clear();
     });
 }
 

@@ -17,6 +17,12 @@ bool has_uploaded_every_strip(const DriveStatus& drive) {
     return drive.is_responding && disk.is_reconciled && disk.absent_object_count == 0 && disk.lost_strip_count == 0;
 }
 
+// The live sets can lack segments of the durable checkpoint while a new owner has a backlog.
+bool is_every_strip_uploaded(const ArrayStatus& status) {
+    return std::ranges::all_of(status.drives, has_uploaded_every_strip) &&
+           std::ranges::none_of(status.shards, &ShardStatus::has_upload_backlog);
+}
+
 Task<> watch_array(Runtime runtime, ArrayId array_id, std::vector<ArrayId>& running_ids) {
     while (true) {
         const ArrayActivity activity = co_await probe_array_activity(runtime, array_id);
@@ -38,9 +44,7 @@ Task<> release_source_when_copied(CatalogService& catalog, RestorePointPublisher
         co_await sleep_for(kPollInterval);
         if (catalog.get_snapshot()->event_log.source_id != 0) continue;
         const ArrayStatus status = co_await get_status();
-        if (!std::ranges::all_of(status.drives, has_uploaded_every_strip) &&
-            is_rule_enabled(Rule::kSourceNeededUntilCopied))
-            continue;
+        if (!is_every_strip_uploaded(status) && is_rule_enabled(Rule::kSourceNeededUntilCopied)) continue;
         // Drives do not copy a strip that is no longer live, but an older restore point or root copy can still need it.
         if (is_rule_enabled(Rule::kSourceNeededUntilCopied)) co_await restore_points.request_restore_point();
         if ((co_await catalog.update(update)).ok()) spdlog::info("the source of the restore is no longer needed");

@@ -584,7 +584,8 @@ ShardStatus ShardOwner::get_status() const {
             .plaintext_bytes = store.plaintext_bytes + (plaintext_removal_ <= PlaintextRemoval::kFlushing
                                                             ? store.usage.unflushed_bytes + store.unuploaded_bytes
                                                             : 0),
-            .is_plaintext_removed = plaintext_removal_ == PlaintextRemoval::kComplete};
+            .is_plaintext_removed = plaintext_removal_ == PlaintextRemoval::kComplete,
+            .has_local_checkpoint = store.has_local_checkpoint};
 }
 
 }  // namespace vdarray
