@@ -17,7 +17,8 @@ RELEASE_COMMIT_0.6.0 = b453c140
 RELEASE_BINARIES = $(if $(wildcard .git),$(foreach version,0.1.0 0.6.0,build/vdarray-$(version)/$(VDARRAY)))
 CXX_SOURCES = $(shell find src tests -name '*.h' -o -name '*.cpp')
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir
-PYTEST = $(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) --dist=loadscope --durations=20
+# COLUMNS lets the last lines of the output have the cause of each failure.
+PYTEST = COLUMNS=400 $(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) --dist=loadscope --durations=20
 
 # $(call build_preset,PRESET,TARGET)
 build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build build/$(1) --parallel $(JOBS) --target $(2)
