@@ -32,6 +32,13 @@ bool is_reached_only_by_peer(const ArrayStatus& status, size_t drive) {
            });
 }
 
+// Writes then need the drive's log, and no spare can be assigned.
+bool is_needed_for_writes(const ArrayStatus& status, size_t drive) {
+    const auto is_other_member = [&](size_t index) { return index != drive && assess_drive(status, index).is_member; };
+    const size_t member_count = std::ranges::count_if(list_group_indexes(drive), is_other_member);
+    return status.drives[drive].is_responding && member_count < kFenceQuorum;
+}
+
 // Prefers a host without other drives of the drive group, and then a spare that has never failed.
 std::optional<DriveNodeConfig> choose_spare(const ArrayStatus& status, const SparePlan& plan, size_t drive) {
     std::vector<SpareStatus> candidates;
@@ -63,7 +70,8 @@ std::string find_spare_obstacle(const ArrayStatus& status, size_t drive) {
 SparePlan plan_replacements(const ArrayStatus& status, std::vector<uint16_t> overdue_drives) {
     std::erase_if(overdue_drives, [&](uint16_t drive) {
         const bool is_evicted = std::ranges::count(status.catalog->topology.evicted_drives, drive) > 0;
-        return is_evicted ? is_reached_only_by_peer(status, drive) : !find_spare_obstacle(status, drive).empty();
+        return is_evicted ? is_reached_only_by_peer(status, drive) || is_needed_for_writes(status, drive)
+                          : !find_spare_obstacle(status, drive).empty();
     });
     SparePlan plan;
     const auto count_missing_members = [&](uint16_t drive) {

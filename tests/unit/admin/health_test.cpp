@@ -4,6 +4,7 @@
 
 #include "admin/events/event_detector.h"
 #include "admin/status_report.h"
+#include "controller/spare_plan.h"
 #include "local/profiles.h"
 #include "support/simulation.h"
 
@@ -159,6 +160,20 @@ TEST_F(HealthTest, ReplacementOfASlowDriveIsAdvisedOnlyIfItIsAccepted) {
     fail_drive(2);
     EXPECT_NE(get_report().drives[0].replacement_obstacle, "");
     EXPECT_THAT(get_report().problems, testing::Not(advises_replacement));
+}
+
+TEST_F(HealthTest, EvictionOfARunningDriveEndsOnceWritesNeedItsLog) {
+    Catalog catalog;
+    catalog.topology.evicted_drives = {3};
+    set_catalog(catalog);
+    status.config = std::make_shared<Config>(config);
+    status.spares = {{.state = SpareState::kAvailable, .data_capacity = kGiB}};
+    fail_drive(3);
+    status.drives[3].is_responding = true;
+    fail_drive(4);
+    EXPECT_TRUE(plan_replacements(status, {3}).contains(3));
+    fail_drive(5);
+    EXPECT_TRUE(plan_replacements(status, {3}).empty());
 }
 
 TEST_F(HealthTest, SinglePathOfAHostWithoutVolumesIsNoProblem) {
