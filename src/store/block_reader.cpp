@@ -11,6 +11,7 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kBlocksPerStep = 32;
+constexpr size_t kMaxConcurrentLookupCount = 64;
 constexpr size_t kMinBackgroundChunkCount = 8;  // Fewer cost the worker less than it takes to wake another thread.
 // A scan keeps to one background thread for this many bytes, so that the thread is mostly awake.
 constexpr uint64_t kBackgroundStripeSize = 4 * kMiB;
@@ -135,18 +136,38 @@ Task<> BlockReader::read_blocks(std::span<const BlockKey> keys, Sequence last_se
 
 Task<Result<BlockFetch::Images>> BlockReader::try_read_blocks(std::span<const BlockKey> keys, Sequence last_sequence,
                                                               std::span<const BlockImage> images) {
+    // Each part is a run of consecutive keys, so that sequential writes read a map page once.
+    const size_t part_size = std::max(kBlocksPerStep, divide_rounding_up(keys.size(), kMaxConcurrentLookupCount));
+    std::vector<BlockFetch> parts(divide_rounding_up(keys.size(), part_size));
+    std::vector<Task<Status>> plans;
+    for (size_t first = 0; first < keys.size(); first += part_size) {
+        const size_t count = std::min(part_size, keys.size() - first);
+        plans.push_back(plan_blocks(keys.subspan(first, count), last_sequence, images.subspan(first, count),
+                                    parts[first / part_size]));
+    }
+    for (const Status& status : co_await await_all(std::move(plans))) CO_RETURN_IF_ERROR(status);
     BlockFetch fetch;
     fetch.images.reserve(keys.size());
-    for (size_t index = 0; index < keys.size(); ++index) {
-        const VolumeRange range{get_block_branch(keys[index]), get_block_offset(keys[index]), kBlockSize};
-        CO_RETURN_IF_ERROR(co_await plan_fetch(range, last_sequence, fetch, images[index].missing_sectors));
-        if (fetch.images.size() % kBlocksPerStep == 0) co_await sleep_for(0ns);
+    for (BlockFetch& part : parts) {
+        for (const size_t index : part.image_indexes) fetch.image_indexes.push_back(fetch.images.size() + index);
+        std::ranges::move(part.identities, std::back_inserter(fetch.identities));
+        std::ranges::move(part.images, std::back_inserter(fetch.images));
     }
     if (fetch.identities.size() < kMinBackgroundChunkCount)
         co_return co_await fetch_images(chunk_reader_, cipher_, std::move(fetch));
     co_return co_await jobs_.run_job([fetch = std::move(fetch)](const JobContext& context) {
         return fetch_images(context.reader, context.cipher, fetch);
     });
+}
+
+Task<Status> BlockReader::plan_blocks(std::span<const BlockKey> keys, Sequence last_sequence,
+                                      std::span<const BlockImage> images, BlockFetch& fetch) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+        co_await sleep_for(0ns);  // The concurrent parts together make one step.
+        const VolumeRange range{get_block_branch(keys[index]), get_block_offset(keys[index]), kBlockSize};
+        CO_RETURN_IF_ERROR(co_await plan_fetch(range, last_sequence, fetch, images[index].missing_sectors));
+    }
+    co_return Status();
 }
 
 Task<Status> BlockReader::plan_fetch(VolumeRange range, Sequence last_sequence, BlockFetch& fetch, SectorMask sectors) {

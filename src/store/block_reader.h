@@ -32,6 +32,8 @@ private:
     // Appends the blocks that `range` overlaps to `fetch`, as of `last_sequence`. Only `sectors` are needed.
     Task<Status> plan_fetch(VolumeRange range, Sequence last_sequence, BlockFetch& fetch,
                             SectorMask sectors = kAllSectors);
+    Task<Status> plan_blocks(std::span<const BlockKey> keys, Sequence last_sequence, std::span<const BlockImage> images,
+                             BlockFetch& fetch);
     // Reads the incomplete chunk that `lookup` has found, and as many older chunks as `image` needs.
     Task<Status> fill_from_incomplete_block(const RunList& runs, const VersionFilter& filter, BlockKey key,
                                             BlockLookup lookup, BlockImage& image);

@@ -8,7 +8,9 @@ namespace {
 
 constexpr Duration kDiscardFlushAge = 1s;
 constexpr size_t kPartialKeysPerStep = 64;
-// After this, the remaining partial blocks are stored incomplete, so that one volume's slow reads fill no log.
+constexpr size_t kPartialBlocksPerRead = 16'384;
+// After one such read has taken this long, the remaining partial blocks are stored incomplete, so that one volume's
+// slow reads fill no log.
 constexpr Duration kPartialBlockReadTimeout = 2s;
 // Without free space an idle flusher still writes one segment in this many heartbeats, in case collection is stuck.
 constexpr uint64_t kMaxHeartbeatsPerFlush = 50;
@@ -127,9 +129,13 @@ Task<EarlierBlocks> Flusher::read_earlier_blocks(const Memtable& memtable) {
         }
         if (++count % kPartialKeysPerStep == 0) co_await sleep_for(0ns);
     }
-    if (blocks.keys.empty()) co_return blocks;
-    co_await await_with_timeout(reader_.read_blocks(blocks.keys, memtable.get_first_sequence() - 1, blocks.images),
-                                kPartialBlockReadTimeout);
+    for (size_t first = 0; first < blocks.keys.size(); first += kPartialBlocksPerRead) {
+        const size_t count = std::min(kPartialBlocksPerRead, blocks.keys.size() - first);
+        Task<> read =
+            reader_.read_blocks(std::span(blocks.keys).subspan(first, count), memtable.get_first_sequence() - 1,
+                                std::span(blocks.images).subspan(first, count));
+        if (!co_await await_with_timeout(std::move(read), kPartialBlockReadTimeout)) break;
+    }
     co_return blocks;
 }
 

@@ -101,6 +101,20 @@ TEST_F(IncompleteBlocks, AreFlushedWhileTheirOlderContentsAreSlowToRead) {
     expect_contents();
 }
 
+TEST_F(IncompleteBlocks, AreNotCausedByAnUncachedMap) {
+    constexpr size_t kFilledBlockCount = 20'000;
+    expected.resize(kFilledBlockCount * kBlockSize);
+    start_store({.strip_size = 8 * kMiB, .write_buffer_size = 512 * kMiB, .map_cache_size = 4 * kKiB});
+    storage.read_latency = {1ms, 1ms};
+    for (uint64_t offset = 0; offset < expected.size(); offset += 64 * kKiB) write_bytes(offset, 64 * kKiB);
+    harness->flush_records();
+    for (size_t index = 0; index < kFilledBlockCount; ++index)
+        write_bytes(index * 7919 % kFilledBlockCount * kBlockSize, kSectorSize);
+    harness->flush_records();
+    for (const RunPointer& run : load_committed_runs()) EXPECT_EQ(run->footer.incomplete_blocks.size(), 0);
+    expect_contents();
+}
+
 // One attempt can miss a strip that moves between a local disk and the bucket.
 TEST_F(IncompleteBlocks, TwoFalseAbsencesFailNoRead) {
     fill_volume();
