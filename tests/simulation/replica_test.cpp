@@ -88,6 +88,13 @@ std::optional<ReplicaStatus> get_replica_status(Scenario& scenario, ControllerIn
     return scenario.get_status(controller).value_or(ArrayStatus()).catalog_shard.replica;
 }
 
+void restart_with_replica(Script& script, ControllerIndex controller, const Config::Replica& replica) {
+    const Script::FaultId fault = script.crash_controller(controller);
+    script.scenario.array.controllers[controller].own_config.emplace(script.context.config).replica = replica;
+    script.injector.heal(fault);
+    script.scenario.expect_recovery();
+}
+
 void run_with_replica(const std::function<void(Script&)>& steps) {
     RunOptions options = make_run_options({.steps = [&](Script& script) {
         script.write(script.connect(0));
@@ -100,6 +107,41 @@ void run_with_replica(const std::function<void(Script&)>& steps) {
         tunables.config.replica.retention = 1h;
     };
     expect_no_violation(options, /*seed_count=*/1);
+}
+
+TEST(ReplicaTest, ControllerWithoutTheReplicaIsReportedAsFollowerAndAsLeader) {
+    run_with_replica([](Script& script) {
+        const auto expect_warning = [&](ControllerIndex controller) {
+            const ArrayStatus status = script.scenario.get_status(controller).value();
+            EXPECT_TRUE(std::ranges::any_of(assess_health(*status.config, status).problems,
+                                            [](const auto& problem) {
+                                                return problem.description.starts_with(
+                                                    "controller-1 was started without [replica]");
+                                            }))
+                << "controller=" << int{controller};
+        };
+        restart_with_replica(script, 1, {});
+        for (const ControllerIndex controller : {0, 1}) expect_warning(controller);
+        script.crash_controller(0);
+        script.wait_for(5s);
+        expect_warning(1);
+    });
+}
+
+TEST(ReplicaTest, RestorePointOfThePreviousBucketIsNotReportedForANewOne) {
+    run_with_replica([](Script& script) {
+        Config::Replica other_replica = script.context.config.replica;
+        other_replica.bucket = "other";
+        restart_with_replica(script, 1, other_replica);
+        script.write(script.connect(0));
+        wait_for_replica(script.scenario, Instant(script.context.get_time()));
+        script.write(script.connect(0));
+        script.wait_for(2s);
+        script.context.replica_bucket.faults.is_unreachable = true;
+        script.crash_controller(0);
+        script.wait_for(5s);
+        EXPECT_EQ(get_replica_status(script.scenario, 1).value().point_time_ms, 0);
+    });
 }
 
 TEST(ReplicaTest, OldestReportedRestorePointHasItsStrips) {

@@ -192,7 +192,8 @@ Task<Result<EmptyReply>> ControlService::serve(ReleaseShard request) {
 
 Task<Result<MarkerRequest::Reply>> ControlService::serve(MarkerRequest request) {
     CO_RETURN_IF_ERROR(check_shard_command(request.id.view, /*shard=*/0));
-    components_.replica_progress = request.replica_progress;
+    const bool is_of_other_replica = request.replica_progress.is_of_other_replica(*runtime_.directory->get_config());
+    components_.replica_progress = is_of_other_replica ? ReplicaProgress() : request.replica_progress;
     co_return co_await serve_marker_request(components_.workers, request);
 }
 
@@ -296,7 +297,9 @@ Task<ArrayStatus> ControlService::get_status() {
     // The lag in the last report of a silent leader has grown since.
     const bool is_lag_outdated =
         replica && status.catalog_shard.owner != index_ && components_.collector.is_peer_silent();
-    if (status.catalog && (is_lag_outdated || (!replica && status.config->replica.is_enabled()))) {
+    status.controllers[1 - index_].has_replica = components_.collector.does_peer_have_replica();
+    const bool is_replica_expected = std::ranges::count(status.controllers, true, &ControllerStatus::has_replica) > 0;
+    if (status.catalog && (is_lag_outdated || (!replica && is_replica_expected))) {
         if (!replica) {
             replica.emplace().copy_error =
                 status.catalog_shard.owner ? "the leader was started without [replica] in its configuration file" : "";
