@@ -264,6 +264,7 @@ def test_volumes_are_cloned_and_deleted_while_a_controller_is_silent(program, cl
         plugin.call_method("DeleteVolume", volume_id=source_id)
         assert list(cluster.list_volumes()) == ["clone"]
         with cluster.open_volume("clone"):
+            wait_until(lambda: cluster.list_volumes()["clone"]["is_attached"], "the array reports the client")
             assert "attached" in plugin.expect_error("FAILED_PRECONDITION", "DeleteVolume", volume_id=clone_id)
 
 

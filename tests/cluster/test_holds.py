@@ -190,6 +190,17 @@ def test_a_hold_reads_no_strip_and_verify_finds_its_corrupt_objects(make_cluster
     assert verify_hold(cluster, "nightly")["is_whole"]
 
 
+@pytest.mark.xfail(strict=False, reason="A hold compares only the names and sizes of its objects.")
+def test_an_active_hold_has_no_corrupt_object(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.kill_nodes(OBJECT_STORE)
+    for path in list_objects(cluster, f"{array_id}/strips/0003/"):
+        path.write_bytes(zero_object(path.read_bytes()))
+    cluster.start_node(OBJECT_STORE)
+    cluster.run_cli("array", "hold", "nightly")
+    assert verify_hold(cluster, "nightly")["is_whole"]
+
+
 def wait_until_holds_are_active(cluster):
     wait_until(lambda: {hold["state"] for hold in cluster.run_json("array", "holds")} == {"active"},
                "the holds are active")
