@@ -11,9 +11,11 @@
 #include "catalog/snapshot_edits.h"
 #include "catalog/snapshot_locks.h"
 #include "catalog/snapshot_schedules.h"
+#include "catalog/space_limits.h"
 #include "catalog/volume_edits.h"
 #include "common/error_code.h"
 #include "common/unix_time.h"
+#include "controller/pool_status.h"
 
 namespace vdarray {
 namespace {
@@ -286,11 +288,16 @@ Result<Json> lock_named_snapshot(BlockingController& controller, const ApiReques
     RETURN_IF_ERROR(lock_seconds.status());
     if (*lock_seconds == 0) return make_error(StatusCode::kInvalidArgument, "give lock_seconds");
     const uint64_t time_ms = controller.get_unix_time_ms();
-    const auto update = [name = request.name, is_forced = request.is_forced, time_ms, lock_seconds](Catalog& catalog) {
+    const auto update = [name = request.name, is_forced = request.is_forced, time_ms, lock_seconds,
+                         status = controller.get_view().status](Catalog& catalog) {
         const Result<std::vector<Volume>> members = get_snapshot_members(catalog, name);
         RETURN_IF_ERROR(members.status());
         if (!is_forced) RETURN_IF_ERROR(check_is_whole_snapshot(catalog, name, *members));
-        return lock_snapshot(catalog, members->front().generation, time_ms, *lock_seconds);
+        const Catalog previous = catalog;
+        RETURN_IF_ERROR(lock_snapshot(catalog, members->front().generation, time_ms, *lock_seconds));
+        return check_keeps_reservations(catalog, previous, "a deleted volume of snapshot " + name,
+                                        make_pool_space(*status.config, status).capacity_bytes,
+                                        std::bind_front(get_used_bytes, std::cref(status)));
     };
     RETURN_IF_ERROR(change_catalog(controller, request, update, make_snapshot_scope(request.name)).status());
     return Json{{"lock_end_time", format_unix_time(time_ms + 1000 * *lock_seconds)}};

@@ -295,7 +295,7 @@ public:
             const auto get_bytes = std::bind_front(get_used_bytes, std::cref(status));
             *released_bytes =
                 release_excess_reservation(catalog, catalog.find_volume(new_name)->id, capacity_bytes, get_bytes);
-            return check_undeletion_keeps_reservations(catalog, previous, name, capacity_bytes, get_bytes);
+            return check_keeps_reservations(catalog, previous, "volume " + name, capacity_bytes, get_bytes);
         };
         Result<Json> volume =
             update_and_describe_volume(request, new_name, make_resource_scope({request.name, new_name}), update);

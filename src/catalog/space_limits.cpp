@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/catalog_size.h"
+#include "catalog/snapshot_locks.h"
 #include "catalog/volume_edits.h"
 #include "common/units.h"
 
@@ -11,6 +12,15 @@ namespace {
 
 // The pool is full at 85%. The difference absorbs the block maps, and the writes that have yet to be counted.
 constexpr double kReservableFraction = 0.8;
+
+// No purge frees these bytes for a reservation.
+uint64_t compute_locked_deleted_bytes(const Catalog& catalog, UsedBytesGetter get_used_bytes) {
+    const std::set<VolumeId> locked_ids = list_locked_deleted_volumes(catalog, /*time_ms=*/std::nullopt);
+    uint64_t total_bytes = 0;
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes)
+        total_bytes += locked_ids.contains(deleted.volume.id) ? get_used_bytes(deleted.volume) : 0;
+    return total_bytes;
+}
 
 // Sums the larger of the used and the reserved space. The reservation of a volume group includes those of its members.
 double compute_committed_bytes(const Catalog& catalog, UsedBytesGetter get_used_bytes) {
@@ -21,7 +31,7 @@ double compute_committed_bytes(const Catalog& catalog, UsedBytesGetter get_used_
     }
     for (const auto& [name, limits] : catalog.volume_group_space_limits)
         volume_group_sizes[name] = std::max<double>(volume_group_sizes[name], limits.reserved_bytes);
-    double total_bytes = 0;
+    double total_bytes = compute_locked_deleted_bytes(catalog, get_used_bytes);
     for (const auto& [name, size] : volume_group_sizes) total_bytes += size;
     return total_bytes;
 }
@@ -57,7 +67,7 @@ std::map<std::string, VolumeGroupSpace> summarize_volume_groups(const Catalog& c
 
 FullVolumes find_full_volumes(const Catalog& catalog, uint64_t capacity_bytes, UsedBytesGetter get_used_bytes) {
     if (!has_space_limits(catalog)) return {};
-    uint64_t total_used_bytes = 0;
+    uint64_t total_used_bytes = compute_locked_deleted_bytes(catalog, get_used_bytes);
     for (const auto& [id, volume] : catalog.volumes)
         total_used_bytes += volume.is_deleting ? 0 : get_used_bytes(volume);
     const double committed_bytes = compute_committed_bytes(catalog, get_used_bytes);
@@ -123,8 +133,8 @@ uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capa
     return std::exchange(reserved_bytes, 0);
 }
 
-Status check_undeletion_keeps_reservations(const Catalog& catalog, const Catalog& previous, const std::string& name,
-                                           uint64_t capacity_bytes, UsedBytesGetter get_used_bytes) {
+Status check_keeps_reservations(const Catalog& catalog, const Catalog& previous, const std::string& subject,
+                                uint64_t capacity_bytes, UsedBytesGetter get_used_bytes) {
     constexpr size_t kMaxNameCount = 8;
     if (check_reservations(catalog, previous, capacity_bytes, get_used_bytes).ok()) return {};
     std::vector<std::string> holders;
@@ -138,9 +148,9 @@ Status check_undeletion_keeps_reservations(const Catalog& catalog, const Catalog
     if (holders.empty()) return {};
     const double excess_bytes = compute_committed_bytes(catalog, get_used_bytes) - kReservableFraction * capacity_bytes;
     return make_error(StatusCode::kResourceExhausted,
-                      "volume {} needs space that is reserved for {}{}; free {}, or lower the reservations by that "
+                      "{} needs space that is reserved for {}{}; free {}, or lower the reservations by that "
                       "much with `vdarray volume limit --reserve`, and repeat the command",
-                      name, fmt::join(std::span(holders).first(std::min(holders.size(), kMaxNameCount)), ", "),
+                      subject, fmt::join(std::span(holders).first(std::min(holders.size(), kMaxNameCount)), ", "),
                       holders.size() > kMaxNameCount ? ", ..." : "",
                       format_size(round_up(static_cast<uint64_t>(excess_bytes) + 1, kMiB)));
 }

@@ -43,8 +43,9 @@ Status check_reservations(const Catalog& catalog, const Catalog& previous, uint6
 // volume `id` if it no longer fits, and returns the number of bytes released.
 uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capacity_bytes,
                                     UsedBytesGetter get_used_bytes);
-// Fails if the undeletion of `name`, which made `catalog` of `previous`, takes space that is reserved for others.
-Status check_undeletion_keeps_reservations(const Catalog& catalog, const Catalog& previous, const std::string& name,
-                                           uint64_t capacity_bytes, UsedBytesGetter get_used_bytes);
+// Fails if the undeletion or the lock that made `catalog` of `previous` keeps the data of a deleted volume in space
+// that is reserved for others. `subject` starts the error.
+Status check_keeps_reservations(const Catalog& catalog, const Catalog& previous, const std::string& subject,
+                                uint64_t capacity_bytes, UsedBytesGetter get_used_bytes);
 
 }  // namespace vdarray

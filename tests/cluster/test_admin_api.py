@@ -1,5 +1,6 @@
 """The REST API, its security, the metrics and the support bundle."""
 
+import concurrent.futures
 import contextlib
 import http.client
 import json
@@ -7,6 +8,7 @@ import os
 import re
 import socket
 import tarfile
+import time
 from pathlib import Path
 
 import jsonschema
@@ -14,10 +16,50 @@ import pytest
 import yaml
 
 from admin_requests import send_request
+from checked_load import wait_until_sole_owner
 from harness import CONTROLLERS, DRIVES, MIB, REPOSITORY, run_command, run_vdarray, wait_until
+from recovery import set_config_values
 
 UNCONDITIONAL_CHANGES = {"createVolumes", "createSnapshot", "createToken", "cloneSnapshot", "cloneVolumeGroup",
                          "addHost", "addHold", "startVerification", "loadSecret", "retireSecrets"}
+REQUEST_BODIES = {
+    "createVolumes": {"names": ["example"], "size_bytes": MIB, "group": "example"},
+    "deleteSnapshots": {"snapshots": ["example@listed"]},
+    "lockSnapshot": {"lock_seconds": 3600},
+    "changeVolumeGroup": {"quota_bytes": MIB},
+    "cloneVolumeGroup": {"snapshot": "example", "name": "clones"},
+    "rollBackVolumeGroup": {"snapshot": "example"},
+    "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
+    "createSnapshot": {"name": "example", "volumes": ["example"]},
+    "addSchedule": {"name": "example", "has_all_volumes": True, "interval_seconds": 3600, "keep_count": 1},
+    "cloneSnapshot": {"snapshot": "example@example", "name": "clone"},
+    "rollBackVolumes": {"snapshots": ["example@example"]},
+    "undeleteVolume": {"name": "undeleted"},
+    "addHold": {"name": "example"},
+    "retireSecrets": {"secret_id": "unknown"},
+    "createToken": {"name": "example"},
+    "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
+    "startMaintenance": {"duration_seconds": 60},
+    "changeVolume": {"iops_limit": 10},
+    "applyState": {"volumes": [{"name": "applied", "size_bytes": MIB}]},
+    "changeHost": {"multi_conn": True},
+    "clearNbdSessions": {"client": "example"},
+    "grantVolumes": {"volumes": ["example"]},
+    "revokeVolumes": {"volumes": ["example"]},
+}
+
+
+def list_operations(document):
+    return [
+        (method.upper(), path.format(name="example"), operation)
+        for path, methods in document["paths"].items()
+        for method, operation in methods.items()
+        if method != "parameters" and path.startswith("/v1/")
+    ]
+
+
+def get_request_body(operation):
+    return REQUEST_BODIES.get(operation["operationId"], {}) if "requestBody" in operation else None
 
 
 def make_strict(schema):
@@ -57,37 +99,7 @@ def test_a_base_version_above_the_current_one_is_refused(shared_cluster):
 @pytest.mark.parametrize("node", CONTROLLERS)
 def test_every_operation_matches_the_openapi_description(cluster, node):
     document = yaml.safe_load(send_request(cluster, "GET", "/v1/openapi.yaml", node=node)[1])
-    request_bodies = {
-        "createVolumes": {"names": ["example"], "size_bytes": MIB, "group": "example"},
-        "deleteSnapshots": {"snapshots": ["example@listed"]},
-        "lockSnapshot": {"lock_seconds": 3600},
-        "changeVolumeGroup": {"quota_bytes": MIB},
-        "cloneVolumeGroup": {"snapshot": "example", "name": "clones"},
-        "rollBackVolumeGroup": {"snapshot": "example"},
-        "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
-        "createSnapshot": {"name": "example", "volumes": ["example"]},
-        "addSchedule": {"name": "example", "has_all_volumes": True, "interval_seconds": 3600, "keep_count": 1},
-        "cloneSnapshot": {"snapshot": "example@example", "name": "clone"},
-        "rollBackVolumes": {"snapshots": ["example@example"]},
-        "undeleteVolume": {"name": "undeleted"},
-        "addHold": {"name": "example"},
-        "retireSecrets": {"secret_id": "unknown"},
-        "createToken": {"name": "example"},
-        "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
-        "startMaintenance": {"duration_seconds": 60},
-        "changeVolume": {"iops_limit": 10},
-        "applyState": {"volumes": [{"name": "applied", "size_bytes": MIB}]},
-        "changeHost": {"multi_conn": True},
-        "clearNbdSessions": {"client": "example"},
-        "grantVolumes": {"volumes": ["example"]},
-        "revokeVolumes": {"volumes": ["example"]},
-    }
-    operations = [
-        (method.upper(), path.format(name="example"), operation)
-        for path, methods in document["paths"].items()
-        for method, operation in methods.items()
-        if method != "parameters" and path.startswith("/v1/")
-    ]
+    operations = list_operations(document)
     for _ in ["undeleteVolume", "purgeVolume"]:
         cluster.create_volumes("example")
         cluster.run_cli("volume", "delete", "example")
@@ -95,7 +107,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
     operations.sort(key=lambda entry: entry[2]["operationId"] == "deleteVolume")
     operations.sort(key=lambda entry: (entry[0] == "DELETE", entry[2]["operationId"][:3] not in ("cre", "add")))
     for method, path, operation in operations:
-        body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
+        body = get_request_body(operation)
         assert send_request(cluster, method, path, node=node, token="wrong", body=body)[0] == 401
         if operation["operationId"] == "deleteSnapshots":
             cluster.run_cli("snapshot", "create", "listed", "example")
@@ -122,6 +134,46 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         assert http_status == 200, (method, path, text)
         schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
         jsonschema.validate(json.loads(text), make_strict({**schema, "components": document["components"]}))
+
+
+@pytest.mark.parametrize("state", ["starting", "deposed", "on_standby", "without_catalog"])
+def test_no_operation_ends_a_controller_that_does_not_serve(cluster, state):
+    document = yaml.safe_load(send_request(cluster, "GET", "/v1/openapi.yaml")[1])
+    cluster.create_volumes("example", group="example")
+    cluster.run_cli("snapshot", "create", "example", "example")
+    node = CONTROLLERS[0]
+    headers = cluster.make_api_headers(node)
+    port = cluster.get_node(node)["admin_port"]
+
+    def send_operation(entry):
+        method, path, operation = entry
+        body = get_request_body(operation)
+        while True:
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, 120)) as connection:
+                try:
+                    connection.request(method, path, None if body is None else json.dumps(body), headers)
+                    response = connection.getresponse()
+                    return method, path, response.status, response.read()
+                except ConnectionRefusedError:
+                    assert time.monotonic() < deadline, f"{node} does not listen"
+                    time.sleep(0.002)
+
+    if state == "deposed":
+        cluster.pause_nodes(node)
+        wait_until_sole_owner(cluster, CONTROLLERS[1])
+    else:
+        cluster.kill_nodes(*(CONTROLLERS if state == "without_catalog" else [node]))
+    if state in ("on_standby", "without_catalog"):
+        cluster.kill_nodes(*DRIVES[:7])
+        # Each request waits for several failure timeouts.
+        set_config_values(cluster, "array", {"failure_timeout": "300ms"})
+    deadline = time.monotonic() + 120
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        replies = executor.map(send_operation, list_operations(document))
+        cluster.resume_nodes(node) if state == "deposed" else cluster.start_node(node)
+        assert [reply for reply in replies if reply[2] == 500] == []
+    assert send_request(cluster, "GET", "/v1/status", node=node)[0] == 200
+    cluster.check_no_node_crashed()
 
 
 @pytest.mark.parametrize(

@@ -110,3 +110,17 @@ def test_undelete_restores_a_reservation_only_if_it_still_fits(make_cluster):
     assert "reserved for other volumes" not in cluster.run_cli("status").stdout
     assert try_write(cluster, "unreserved")
     assert "reservation of 500MiB no longer fits" in output
+
+
+def test_undelete_and_lock_are_refused_if_a_deleted_volume_needs_reserved_space(make_cluster):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    cluster.create_volumes("old", "new")
+    cluster.write_volume("old", os.urandom(16 * MIB))
+    wait_for_used_size(cluster, "old", 16 * MIB)
+    cluster.run_cli("snapshot", "create", "pair", "old", "new")
+    cluster.run_cli("volume", "delete", "old")
+    cluster.run_cli("volume", "limit", "new", "--reserve", "505MiB")
+    for command in ["volume undelete old", "snapshot lock pair --for 1h"]:
+        assert "reserved for volume new" in cluster.get_cli_error(*command.split())
+    cluster.run_cli("volume", "limit", "new", "--reserve", "490MiB")
+    cluster.run_cli("volume", "undelete", "old")

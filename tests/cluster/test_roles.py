@@ -84,6 +84,15 @@ def test_lock_of_one_part_needs_force_to_cover_the_other_volumes(shared_cluster)
     shared_cluster.run_cli("snapshot", "lock", "named@single", "--for", "1h")
 
 
+def test_lock_prevents_the_purge_of_a_deleted_volume(shared_cluster):
+    shared_cluster.create_volumes("remaining", "removed")
+    shared_cluster.run_cli("snapshot", "create", "pair", "remaining", "removed")
+    shared_cluster.run_cli("volume", "delete", "removed")
+    assert "snapshot of 2 volumes" in shared_cluster.get_cli_error("snapshot", "lock", "remaining@pair", "--for", "1h")
+    shared_cluster.run_cli("snapshot", "lock", "pair", "--for", "1h")
+    assert "locked until" in shared_cluster.get_cli_error("volume", "purge", "removed")
+
+
 def test_restore_of_a_hold_omits_revoked_tokens_and_names_the_others(cluster):
     tokens = {name: create_token(cluster, name) for name in ("kept", "replaced", "revoked")}
     cluster.run_cli("array", "hold", "nightly")

@@ -5,13 +5,14 @@ import errno
 import json
 import os
 import random
+import re
 import threading
 
 import nbd
 import pytest
 
 import nvme_host
-from harness import KIB, MIB, run_command, run_vdarray, wait_until
+from harness import KIB, MIB, REPOSITORY, run_command, run_vdarray, wait_until
 
 SIZE = 4 * MIB
 
@@ -145,6 +146,32 @@ def test_nvme_host_reads_a_granted_snapshot_and_a_rolled_back_volume(shared_clus
         assert list_snapshots(shared_cluster, "exported")["exported@s"]["is_attached"]
         shared_cluster.run_cli("volume", "rollback", "exported@s", "--force")
         assert association.read_data(volume_id, 64 * KIB, 0) == data[:64 * KIB]
+
+
+def test_documented_incremental_backup_follows_resizes_and_rollbacks(shared_cluster):
+    volume, directory = "resized-ledger", shared_cluster.scratch_directory
+    blocks = re.findall(r"(?s)```sh\n(.*?)```", (REPOSITORY / "docs/snapshots.md").read_text())
+    script = next(block for block in blocks if "dirty-bitmap" in block).replace("ledger-data", volume)
+    script = script.replace("CONTROLLER:10809", f"127.0.0.1:{shared_cluster.get_node(0)['nbd_port']}")
+
+    def update_and_check_image(day_index, size):
+        base, target = f"day-{day_index - 1}", f"day-{day_index}"
+        shared_cluster.run_cli("snapshot", "create", target, volume)
+        run_command("bash", "-e", "-c", script.replace("monday", base).replace("tuesday", target), cwd=directory,
+                    env=os.environ | {"PATH": "/usr/bin:" + os.environ["PATH"]})  # nbdsh needs the system's Python.
+        is_equal = (directory / f"{volume}.img").read_bytes() == shared_cluster.read_volume(f"{volume}@{target}", size)
+        assert is_equal, f"the image differs from snapshot {target}"
+
+    create_filled_volumes(shared_cluster, volume)
+    shared_cluster.run_cli("snapshot", "create", "day-0", volume)
+    (directory / f"{volume}.img").write_bytes(shared_cluster.read_volume(f"{volume}@day-0", SIZE))
+    shared_cluster.run_cli("volume", "resize", volume, "--size", 2 * SIZE)
+    shared_cluster.write_volume(volume, os.urandom(MIB), SIZE)
+    update_and_check_image(1, 2 * SIZE)
+    shared_cluster.run_cli("volume", "rollback", f"{volume}@day-0", "--force")
+    update_and_check_image(2, SIZE)
+    shared_cluster.run_cli("volume", "resize", volume, "--size", 2 * SIZE)
+    update_and_check_image(3, 2 * SIZE)
 
 
 def test_incremental_copy_equals_the_full_one(shared_cluster):

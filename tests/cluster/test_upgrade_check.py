@@ -63,6 +63,12 @@ def test_drive_that_already_runs_this_release_is_ready(run_against_recording, pr
     assert result.returncode == expected_status
 
 
+def test_volume_delete_on_0_5_needs_purge(run_against_recording):
+    result = run_against_recording("healthy", "volume", "delete", "ledger")
+    assert result.returncode == 1 and "cannot undelete a volume" in result.stderr and "--purge" in result.stderr
+    assert "cannot undelete" not in run_against_recording("healthy", "volume", "delete", "ledger", "--purge").stderr
+
+
 def test_no_single_node_of_0_5_may_restart_with_this_release(run_against_recording):
     result = run_against_recording("healthy", "array", "upgrade", "check", "drive-00", "--json")
     assert result.returncode == 1 and "stop every node" in result.stderr

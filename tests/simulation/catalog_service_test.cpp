@@ -49,15 +49,25 @@ Task<BlockResult> execute_request(BlockClient& client, BlockRequest request) {
     co_return co_await client.execute(std::move(request));
 }
 
-void write_random_data(Script& script, const std::string& name, uint64_t begin, uint64_t end) {
+std::unique_ptr<BlockClient> connect_client(Script& script, const std::string& name) {
     RunContext& context = script.context;
     const ControllerNodeConfig& node = context.config.controllers[0];
-    const std::unique_ptr<BlockClient> client =
-        context.try_run_task(connect_nbd(context.client.network, {node.host, node.nbd_port}, name), 5s).value().value();
+    return context.try_run_task(connect_nbd(context.client.network, {node.host, node.nbd_port}, name), 5s)
+        .value()
+        .value();
+}
+
+// Throws if the write gets no reply.
+bool try_write_random_data(Script& script, BlockClient& client, uint64_t offset) {
+    const BlockRequest write{BlockOperation::kWrite, offset, kMaxRecordPayload,
+                             make_random_buffer(kMaxRecordPayload, offset + 1)};
+    return script.context.try_run_task(execute_request(client, write), 30s).value().ok();
+}
+
+void write_random_data(Script& script, const std::string& name, uint64_t begin, uint64_t end) {
+    const std::unique_ptr<BlockClient> client = connect_client(script, name);
     for (uint64_t offset = begin; offset < end; offset += kMaxRecordPayload) {
-        const BlockRequest write{BlockOperation::kWrite, offset, kMaxRecordPayload,
-                                 make_random_buffer(kMaxRecordPayload, offset + 1)};
-        ASSERT_TRUE(context.try_run_task(execute_request(*client, write), 30s).value().ok()) << "offset=" << offset;
+        ASSERT_TRUE(try_write_random_data(script, *client, offset)) << "offset=" << offset;
         script.wait_for(50ms);
     }
     script.wait_for(10s);
@@ -110,6 +120,31 @@ TEST(DeletionServiceTest, GrowthPurgesOnlyTheOldestVolumeIfItsSnapshotHasEnoughD
         const CatalogSnapshot catalog = read_catalog(script);
         ASSERT_EQ(catalog->recoverable_volumes.size(), 1);
         EXPECT_EQ(catalog->recoverable_volumes.front().volume.id, newer_id);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+TEST(DeletionServiceTest, FullArrayRefusesWritesAndKeepsALockedVolume) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 2 * kMiB);
+        const VolumeId id = create_volume(script, "deleted");
+        create_volume(script, "growing");
+        write_random_data(script, "deleted", 0, 4 * kMiB);
+        take_snapshot(script, "s", id);
+        const uint64_t time_ms = script.context.client.executor.get_unix_time_ms();
+        update_catalog(script, [=](Catalog& catalog) {
+            const Generation generation = catalog.find_snapshot(id, "s")->generation;
+            delete_volume(catalog, id, time_ms);
+            return lock_snapshot(catalog, generation, time_ms, /*lock_seconds=*/3600);
+        });
+        const std::unique_ptr<BlockClient> client = connect_client(script, "growing");
+        uint64_t offset = 0;
+        for (; offset < 8 * kMiB && try_write_random_data(script, *client, offset); offset += kMaxRecordPayload)
+            script.wait_for(1s);
+        EXPECT_LT(offset, 8 * kMiB);
+        script.wait_for(10s);
+        EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 1);
+        set_data_capacity(script, 64 * kMiB);
     };
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }

@@ -44,7 +44,10 @@ public:
         return (shard + array_.home_worker_offset) % array_.runtimes_.size();
     }
     bool is_shard_local(ShardId shard) const override { return (array_.local_shard_mask >> shard & 1) != 0; }
-    Task<uint64_t> get_allocated_size(ShardId /*shard*/, VolumeId /*volume*/) override { co_return 0; }
+    Task<uint64_t> get_allocated_size(ShardId /*shard*/, VolumeId /*volume*/) override {
+        if (array_.allocated_size_delay > 0s) co_await sleep_for(array_.allocated_size_delay);
+        co_return 0;
+    }
     Attachment attach_volume(VolumeId volume) override {
         return std::shared_ptr<int>(&++array_.attachment_counts[volume], [](int* count) { --*count; });
     }

@@ -50,6 +50,7 @@ public:
     std::deque<Submission> paused_submissions;
     std::vector<ConnectionId> cancelled_connections;  // Their requests run all the same, like those at an owner.
     std::map<VolumeId, int> attachment_counts;
+    Duration allocated_size_delay{};
     std::vector<size_t> request_counts;       // By worker.
     std::deque<TrafficMeter> traffic_meters;  // By worker.
     size_t failed_update_count = 0;           // Of those that the frontends passed to update_catalog.

@@ -258,7 +258,7 @@ void AdminQueue::execute_identify(CommandIndex index) {
             return send_page(make_active_namespace_page(namespaces_, id));
         case IdentifyPage::kNamespace:
             if (id == 0 || id > kMaxNamespaceId) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return is_active ? spawn(send_namespace_page(index, *catalog_->find_namespace(id)))
+            return is_active ? spawn(send_namespace_page(index, *catalog_->find_namespace(id), key_.association))
                              : send_page(Bytes(kIdentifySize));
         case IdentifyPage::kNamespaceDescriptors:
             if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
@@ -267,8 +267,9 @@ void AdminQueue::execute_identify(CommandIndex index) {
     complete_command(index, CommandStatus::kInvalidField);
 }
 
-Task<> AdminQueue::send_namespace_page(CommandIndex index, Volume volume) {
+Task<> AdminQueue::send_namespace_page(CommandIndex index, Volume volume, uint64_t association) {
     const uint64_t allocated_size = co_await get_service().get_allocated_size(volume.shard, volume.id);
+    if (association != key_.association) co_return discard_command(index);
     complete_with_data(index, Buffer::copy_from(make_namespace_page(catalog_->get_volume_creator_id(volume.id), volume,
                                                                     allocated_size)));
 }

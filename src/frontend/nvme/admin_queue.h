@@ -73,7 +73,7 @@ private:
     Task<> request_rescan_after_outage();
     void execute_page_command(CommandIndex index);
     void execute_identify(CommandIndex index);
-    Task<> send_namespace_page(CommandIndex index, Volume volume);
+    Task<> send_namespace_page(CommandIndex index, Volume volume, uint64_t association);
     void execute_get_log_page(CommandIndex index);
     std::optional<Bytes> read_log_page(const Command& command);
     void execute_feature_command(CommandIndex index, bool is_setting);

@@ -163,7 +163,7 @@ TEST_F(VolumeDeletionTest, UndeletionIsRefusedOnlyIfItTakesReservedSpace) {
         previous.volumes.at(kWal).space_limits.reserved_bytes = reserved_bytes;
         Catalog undeleted = previous;
         EXPECT_EQ(undelete_volume(undeleted, "data", std::nullopt, "data"), Status());
-        return check_undeletion_keeps_reservations(undeleted, previous, "data", 100 * kMiB, [&](const Volume& volume) {
+        return check_keeps_reservations(undeleted, previous, "data", 100 * kMiB, [&](const Volume& volume) {
             return volume.id == kData ? deleted_bytes : 10 * kMiB;
         });
     };
@@ -173,6 +173,21 @@ TEST_F(VolumeDeletionTest, UndeletionIsRefusedOnlyIfItTakesReservedSpace) {
                 testing::HasSubstr("reserved for volume wal"));
     EXPECT_EQ(check_undeletion(0, 72 * kMiB), Status());
     EXPECT_EQ(check_undeletion(10 * kMiB, 72 * kMiB), Status());
+}
+
+TEST_F(VolumeDeletionTest, DeletedVolumeCountsAgainstReservationsOnlyWithALock) {
+    const auto get_used_bytes = [](const Volume& volume) { return volume.id == kData ? 31 * kMiB : 0; };
+    ASSERT_EQ(create_volumes(catalog, {"unreserved"}, kGiB, ""), Status());
+    take_snapshot("s");
+    ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs, 60), Status());
+    delete_volume(catalog, kData, kTimeMs + 60'000);
+    catalog.volumes.at(kWal).space_limits.reserved_bytes = 50 * kMiB;
+    EXPECT_THAT(find_full_volumes(catalog, 100 * kMiB, get_used_bytes).without_reservation, IsEmpty());
+    const Catalog previous = catalog;
+    ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs + 61'000, 60), Status());
+    EXPECT_TRUE(
+        absl::IsResourceExhausted(check_keeps_reservations(catalog, previous, "s", 100 * kMiB, get_used_bytes)));
+    EXPECT_THAT(find_full_volumes(catalog, 100 * kMiB, get_used_bytes).without_reservation, ElementsAre(kWal + 1));
 }
 
 }  // namespace

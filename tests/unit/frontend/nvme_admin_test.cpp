@@ -177,6 +177,19 @@ TEST_F(NvmeAdminTest, ALostIoQueueEndsTheAssociationUnlessTheHostResetsIt) {
     }
 }
 
+TEST_F(NvmeAdminTest, ControllerResetDiscardsAnIdentifyThatWaitsForTheAllocatedSize) {
+    array.allocated_size_delay = 100ms;
+    Association association = create_association();
+    Command identify = make_admin_command(AdminOpcode::kIdentify, static_cast<uint8_t>(IdentifyPage::kNamespace));
+    identify.namespace_id = volume;
+    identify.data.length = kIdentifySize;
+    association.admin.send_command(identify);
+    simulation.run_for(50ms);
+    association.admin.set_configuration(0);
+    association.admin.set_configuration(kConfigurationEnable);
+    EXPECT_FALSE(association.admin.stream.wait_for_input());
+}
+
 TEST_F(NvmeAdminTest, ControllerResetClosesTheIoQueuesAndRequiresANewProof) {
     array.is_requiring_proofs = true;
     Association association = create_association();
