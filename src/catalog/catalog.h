@@ -223,8 +223,11 @@ struct RestoreRecord {
     // The arrays whose prefixes hold strips of this one. Cleared once the drives have copied them all.
     std::vector<ArrayId> needed_source_ids;
     std::vector<ArrayId> conflicting_ids;  // See Catalog::list_conflicting_arrays.
+    // The version of each array's catalog up to which this array's hosts, tokens and key replace that array's. Empty in
+    // a drill, and if the restore point was before kSecondFeatureVersion.
+    std::map<ArrayId, uint64_t> superseded_versions;
 
-    VDARRAY_TAGGED_FIELDS(source_id, is_drill, needed_source_ids, kSinceVersion3, conflicting_ids)
+    VDARRAY_TAGGED_FIELDS(source_id, is_drill, needed_source_ids, kSinceVersion3, conflicting_ids, superseded_versions)
 };
 
 struct Catalog {

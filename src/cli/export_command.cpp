@@ -62,6 +62,9 @@ void add_volume_export_command(CLI::App& parent) {
     const auto config_path = std::make_shared<std::string>();
     add_config_option(command, *config_path);
     const auto selection = add_selection_options(command);
+    const auto volume_id =
+        add_value<std::optional<VolumeId>>(command, "--id", "ID", "Id of the volume, if a deleted one has its name");
+    command.get_option("--id")->check(make_non_empty_check());
     const auto may_replace = add_flag(command, "--force", "Replace FILE if it exists");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
     set_action(command, [=] {
@@ -69,7 +72,8 @@ void add_volume_export_command(CLI::App& parent) {
             return absl::InvalidArgumentError("the blocks arrive out of order, so FILE cannot be standard output");
         // Loading the configuration changes the working directory.
         const std::filesystem::path path = std::filesystem::absolute(*file_name);
-        const Result<ExportReport> report = write_image(*config_path, {*name, *selection}, path, *may_replace);
+        const Result<ExportReport> report =
+            write_image(*config_path, {*name, *selection, *volume_id}, path, *may_replace);
         RETURN_IF_ERROR(report.status());
         const Json result = describe_export(*name, path, *report);
         *is_json ? fmt::print("{}\n", format_json(result)) : print_export(result);

@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include "catalog/nbd_sessions.h"
 #include "cli/output.h"
 #include "common/unix_time.h"
 #include "local/array_setup.h"
@@ -61,6 +62,17 @@ std::vector<std::string> list_token_names(const Catalog& catalog) {
     return names;
 }
 
+std::set<std::string> list_fenced_nbd_hosts(const Catalog& catalog) {
+    std::set<std::string> names;
+    for (const auto& [key, sessions] : catalog.nbd_sessions) {
+        for (const NbdSession& session : sessions) {
+            if (is_session_outdated(catalog, key, session))
+                names.insert(session.host_name.empty() ? session.address : session.host_name);
+        }
+    }
+    return names;
+}
+
 Json describe_restored_array(const RestoredArray& array) {
     Json shards = Json::array();
     for (const InspectedShard& shard : array.source.shards) {
@@ -80,6 +92,9 @@ Json describe_restored_array(const RestoredArray& array) {
             {"snapshot_count", array.catalog.snapshots.get_member_count()},
             {"omitted_snapshots", array.source.omitted_datasets.snapshot_names},
             {"omitted_volumes", array.source.omitted_datasets.volume_names},
+            {"removed_hosts", array.host_changes.removed_names},
+            {"locked_out_hosts", array.host_changes.locked_out_names},
+            {"hosts_with_outdated_sessions", list_fenced_nbd_hosts(array.catalog)},
             {"tokens", list_token_names(array.catalog)},
             {"shards", shards}};
 }
@@ -104,6 +119,10 @@ void print_restored_array(const RestoredArray& array, const ArraySelection& sele
             "Keep the objects of array {:016x} until `vdarray status` says that the source is no longer needed.\n",
             fmt::join(restore.needed_source_ids, ", "));
     }
+    if (const std::set<std::string> names = list_fenced_nbd_hosts(array.catalog); !names.empty()) {
+        fmt::print("Stop the earlier NBD clients of these hosts, and then run `vdarray host clear-sessions HOST`: {}\n",
+                   fmt::join(names, ", "));
+    }
     if (restore.is_drill) {
         fmt::print("This is a drill, whose volumes have new NVMe identifiers.\n");
     } else {
@@ -124,6 +143,16 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
         fmt::print(stderr,
                    "warning: the new array accepts these tokens, even one whose revocation the bucket lacks: {}\n",
                    fmt::join(list_token_names(array->catalog), ", "));
+    }
+    if (const std::vector<std::string>& names = array->host_changes.removed_names; !names.empty()) {
+        fmt::print(stderr, "warning: these hosts were removed after the restore point, and have no grants: {}\n",
+                   fmt::join(names, ", "));
+    }
+    if (const std::vector<std::string>& names = array->host_changes.locked_out_names; !names.empty()) {
+        fmt::print(stderr,
+                   "warning: the secrets of these hosts need a data key that the new array lacks; replace them with "
+                   "`vdarray host add-secret`: {}\n",
+                   fmt::join(names, ", "));
     }
     const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
         return shard.root.checkpoint.catalog_version > array->source.catalog.version;
@@ -204,17 +233,22 @@ void print_verification(const RestorePoint& point) {
     fmt::print("\n");
 }
 
+void add_array_id_option(CLI::App& command, const std::string& name,
+                         const std::shared_ptr<std::optional<ArrayId>>& array_id, const std::string& description) {
+    const auto parse_array_id = [array_id](const std::string& text) {
+        if (absl::SimpleHexAtoi(text, &array_id->emplace())) return;
+        throw CLI::ValidationError(fmt::format(
+            "array id {:?} is not valid; use the 16 hexadecimal digits that start its keys in the bucket", text));
+    };
+    command.add_option_function<std::string>(name, parse_array_id, description)->type_name("ID");
+}
+
 }  // namespace
 
 std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
     auto selection = std::make_shared<ArraySelection>();
-    const auto parse_array_id = [selection](const std::string& text) {
-        if (absl::SimpleHexAtoi(text, &selection->array_id.emplace())) return;
-        throw CLI::ValidationError(fmt::format(
-            "array id {:?} is not valid; use the 16 hexadecimal digits that start its keys in the bucket", text));
-    };
-    command.add_option_function<std::string>("--array-id", parse_array_id, "Needed if the bucket holds several arrays")
-        ->type_name("ID");
+    add_array_id_option(command, "--array-id", {selection, &selection->array_id},
+                        "Needed if the bucket holds several arrays");
     command.add_option("--hold", selection->hold_name, "Use the restore point of this hold instead of the newest")
         ->type_name("NAME")
         ->check(make_non_empty_check());
@@ -281,6 +315,11 @@ void add_restore_command(CLI::App& parent) {
     const auto replaces_source =
         add_flag(command, "--replace-source", "Keep the NVMe identifiers; the source must never run again");
     command.get_option("--drill")->excludes("--replace-source");
+    const auto accepts_retired_key =
+        add_flag(command, "--accept-retired-key", "Continue with the restore point's key if the current one is lost");
+    const auto credentials_array_id = std::make_shared<std::optional<ArrayId>>();
+    add_array_id_option(command, "--credentials-from", credentials_array_id,
+                        "Needed if earlier restores of the source have other hosts, tokens or keys");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
     set_action(command, [=] {
         if (!*is_drill && !*replaces_source) {
@@ -288,7 +327,9 @@ void add_restore_command(CLI::App& parent) {
                               "add --replace-source if the source will never run again, which keeps its NVMe "
                               "identifiers, or --drill, which gives the volumes new ones");
         }
-        return restore_array_from_file(*config_path, {*selection, *accepts_data_loss, *is_drill}, *is_json);
+        return restore_array_from_file(
+            *config_path, {*selection, *accepts_data_loss, *is_drill, *accepts_retired_key, *credentials_array_id},
+            *is_json);
     });
 }
 

@@ -85,7 +85,8 @@ void add_verify_command(CLI::App& parent) {
     const auto is_bucket_only =
         add_flag(command, "--bucket-only", "Check a restore point in the bucket, without any node and without repairs");
     const auto selection = add_selection_options(command);
-    for (const char* name : {"--array-id", "--hold", "--bucket", "--timeline", "--newest-shards", "--newest-complete"})
+    for (const char* name :
+         {"--array-id", "--hold", "--bucket", "--timeline", "--newest-shards", "--newest-complete", "--before"})
         command.get_option(name)->needs("--bucket-only");
     const auto target = std::make_shared<ArrayTarget>();
     add_target_options(command, *target);

@@ -5,7 +5,6 @@
 #include <future>
 
 #include "io/async.h"
-#include "segment/restore_source.h"
 #include "store/block_codec.h"
 
 namespace vdarray {
@@ -18,6 +17,10 @@ constexpr Duration kPollInterval = 20ms;
 size_t count_available_cpus() {
     cpu_set_t cpus;
     return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+}
+
+ObjectStore& get_bucket(const Runtime& runtime, BucketMember bucket) {
+    return bucket != nullptr ? *(runtime.*bucket) : runtime.object_store;
 }
 
 class BlockCopier {
@@ -83,19 +86,23 @@ private:
 
 }  // namespace
 
+BucketMember find_bucket_member(const Runtime& runtime, const ObjectStore* object_store) {
+    for (const BucketMember bucket : {&Runtime::source_object_store, &Runtime::replica_object_store}) {
+        if (runtime.*bucket == object_store) return bucket;
+    }
+    return nullptr;
+}
+
 ShardReader::ShardReader(const Runtime& thread_runtime, const ShardSource& shard_source)
     : runtime(thread_runtime),
       source(shard_source),
-      segments(source.bucket != nullptr ? runtime.replace_object_store(*(runtime.*source.bucket)) : runtime,
-               source.address, source.drive_count) {}
+      segments(runtime.replace_object_store(get_bucket(runtime, source.bucket)), source.address, source.drive_count) {}
 
 // Credentials need to cover an ancestor only in the bucket that has it.
 Task<Status> ShardReader::list_ancestor_strips() {
-    for (const ArrayId array_id : source.ancestor_ids) {
-        for (ObjectStore* object_store : get_object_stores(runtime)) {
-            Status status = co_await segments.add_location({object_store, array_id});
-            if (absl::IsUnavailable(status)) co_return status;
-        }
+    for (const auto& [bucket, array_id] : source.ancestors) {
+        Status status = co_await segments.add_location({&get_bucket(runtime, bucket), array_id});
+        if (absl::IsUnavailable(status)) co_return status;
     }
     co_return Status();
 }

@@ -13,12 +13,16 @@ namespace vdarray {
 // Runs a task to its end on the calling thread, with clients of the configured buckets. Any thread may call it.
 using BucketTaskRunner = std::function<Status(const std::function<Task<Status>(Runtime)>&)>;
 
+// Identifies a bucket on any thread. Null: Runtime::object_store.
+using BucketMember = ObjectStore* Runtime::*;
+BucketMember find_bucket_member(const Runtime& runtime, const ObjectStore* object_store);
+
 // What any thread needs to read one shard of a restore point.
 struct ShardSource {
     ShardAddress address;
     size_t drive_count = 0;
-    ObjectStore* Runtime::* bucket = nullptr;  // Null: Runtime::object_store.
-    std::vector<ArrayId> ancestor_ids;         // Their prefixes hold some of its strips.
+    BucketMember bucket = nullptr;
+    std::vector<std::pair<BucketMember, ArrayId>> ancestors;  // Their prefixes hold some of its strips.
     KeyRing keys;
 };
 

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "catalog/volume_deletion.h"
-#include "catalog/volume_edits.h"
+#include "common/unix_time.h"
+#include "export/exported_volume.h"
 #include "io/async.h"
 #include "restore/restore_point.h"
 #include "store/block_codec.h"
@@ -15,46 +15,11 @@ namespace {
 // The blocks of one window are read in the order of their addresses, so a larger one needs fewer requests.
 constexpr size_t kWindowBlockCount = size_t{4} << 20;
 constexpr int kMaxAttemptCount = 3;
-constexpr size_t kMaxListedNameCount = 20;
+constexpr Duration kRestorePointPollInterval = 250ms;
+constexpr Duration kRestorePointTimeout = 20s;  // In addition to store.flush_age.
 
-// Removes the @SNAPSHOT suffix of `name`, if it has one.
-std::string get_volume_name(const std::string& name) {
-    const std::optional<SnapshotName> parts = SnapshotName::parse(name);
-    return parts ? parts->volume : name;
-}
-
-const Volume* find_existing_or_deleted_volume(const Catalog& catalog, const std::string& name) {
-    if (const Volume* volume = catalog.find_volume(name)) return volume;
-    const Result<const RecoverableVolume*> deleted = get_recoverable_volume(catalog, name, std::nullopt);
-    return deleted.ok() ? &(*deleted)->volume : nullptr;
-}
-
-Result<Volume> find_exported_volume(const RestorePoint& point, const std::string& name) {
-    const Catalog& catalog = point.catalog;
-    const Volume* source = find_existing_or_deleted_volume(catalog, get_volume_name(name));
-    if (source != nullptr) {
-        const std::optional<SnapshotName> parts = SnapshotName::parse(name);
-        if (!parts) return *source;
-        if (const Snapshot* snapshot = catalog.find_snapshot(source->id, parts->snapshot))
-            return catalog.describe_member(*snapshot, *source);
-    }
-    std::vector<std::string> names;
-    if (source == nullptr) {
-        for (const auto& [volume_name, id] : index_volume_names(catalog)) names.emplace_back(volume_name);
-    } else {
-        for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
-            if (snapshot.is_active() && snapshot.find_member(source->id))
-                names.push_back(source->name + '@' + snapshot.name);
-        }
-    }
-    if (names.size() > kMaxListedNameCount) {
-        names.resize(kMaxListedNameCount);
-        names.emplace_back("...");
-    }
-    if (names.empty()) names.emplace_back("none");
-    return make_error(StatusCode::kNotFound, "the restore point of array {:016x} has no {} {:?}; it has {}",
-                      catalog.array_id, source == nullptr ? "volume" : "snapshot",
-                      source == nullptr ? get_volume_name(name) : name, fmt::join(names, ", "));
+bool selects_newest_point(const ArraySelection& selection) {
+    return selection.hold_name.empty() && !selection.max_time_ms && !selection.skips_incomplete_points;
 }
 
 class VolumeExport {
@@ -91,40 +56,60 @@ public:
     }
 
 private:
-    Task<Result<RestorePoint>> inspect_point(Runtime runtime) {
-        const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, options_.selection);
-        CO_RETURN_IF_ERROR(arrays.status());
-        if (std::ranges::count(*arrays, arrays->front().array_id, &ArraySummary::array_id) != std::ssize(*arrays)) {
-            co_return make_error(StatusCode::kInvalidArgument,
-                                 "the bucket holds several arrays; choose one with --array-id:\n{}",
-                                 describe_arrays(*arrays));
-        }
-        const ArraySummary& array = *std::ranges::max_element(
-            *arrays, {}, [](const ArraySummary& copy) { return copy.selected.catalog_state.has_value(); });
-        source_.bucket = nullptr;
-        for (const auto bucket : {&Runtime::source_object_store, &Runtime::replica_object_store}) {
-            if (runtime.*bucket == array.object_store) source_.bucket = bucket;
-        }
-        co_return co_await inspect_restore_point(
-            runtime, config_, array, {.extends_volumes = true, .volume_name = get_volume_name(options_.name)});
+    // The restore point can precede a change of what the name stands for, which the copy of the catalog has.
+    Result<bool> is_name_outdated(const SelectedState& selected) const {
+        if (!selects_newest_point(options_.selection) || !selected.catalog_state || selected.later_catalogs.empty())
+            return false;
+        const Result<Catalog> catalog = decode_catalog(selected.catalog_state->catalog_root.checkpoint.state);
+        RETURN_IF_ERROR(catalog.status());
+        return has_name_changed(*catalog, selected.later_catalogs.back(), options_.name, options_.volume_id);
     }
 
-    void set_source(const RestorePoint& point, const Volume& volume) {
+    Task<Result<ArraySummary>> select_array(Runtime runtime) const {
+        const Instant deadline = runtime.executor.get_time() + config_.store.flush_age + kRestorePointTimeout;
+        while (true) {
+            Result<std::vector<ArraySummary>> copies = co_await select_one_array(runtime, options_.selection);
+            CO_RETURN_IF_ERROR(copies.status());
+            const SelectedState& selected = copies->front().selected;
+            const Result<bool> is_outdated = is_name_outdated(selected);
+            CO_RETURN_IF_ERROR(is_outdated.status());
+            if (!*is_outdated) co_return std::move(copies->front());
+            if (runtime.executor.get_time() >= deadline) {
+                co_return make_error(StatusCode::kFailedPrecondition,
+                                     "{0} was created, replaced or removed after the newest restore point; repeat this "
+                                     "command once the array has a later one, or add --before {1} for {0} as of then",
+                                     options_.name, format_unix_time(selected.catalog_state->time_ms));
+            }
+            co_await sleep_for(kRestorePointPollInterval);
+        }
+    }
+
+    Task<Result<RestorePoint>> inspect_point(Runtime runtime) {
+        const Result<ArraySummary> array = co_await select_array(runtime);
+        CO_RETURN_IF_ERROR(array.status());
+        source_.bucket = find_bucket_member(runtime, array->object_store);
+        co_return co_await inspect_restore_point(
+            runtime, config_, *array, {.extends_volumes = true, .volume_name = get_volume_name(options_.name)});
+    }
+
+    void set_source(const Runtime& runtime, const RestorePoint& point, const ExportedVolume& exported) {
+        const Volume& volume = exported.volume;
         const Catalog& catalog = point.catalog;
         const InspectedShard& shard = point.shards.at(volume.shard);
         shard_ = volume.shard;
         source_.address = {catalog.array_id, volume.shard, catalog.topology.original_drive_group_count,
                            point.catalog_root.lineage};
         source_.drive_count = catalog.topology.drives.size();
-        source_.ancestor_ids.assign(shard.array_ids.begin(), shard.array_ids.end());
-        std::erase(source_.ancestor_ids, catalog.array_id);
+        source_.ancestors.clear();
+        for (const auto& [object_store, array_id] : shard.other_locations)
+            source_.ancestors.emplace_back(find_bucket_member(runtime, object_store), array_id);
         source_.keys.set_keys(point.data_keys, /*active_number=*/0,
                               catalog.encryption.plaintext_stage == PlaintextStage::kInSegments);
         report_ = {.array_id = catalog.array_id,
                    .bucket = point.bucket,
                    .hold_name = point.hold ? point.hold->get_qualified_name() : "",
                    .time_ms = point.instant_ms.value_or(shard.root.checkpoint.restore_point_ms),
-                   .is_deleted = catalog.find_volume(get_volume_name(options_.name)) == nullptr,
+                   .is_deleted = exported.is_deleted,
                    .size_bytes = volume.size_bytes};
         for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
             if (snapshot.generation == volume.generation) report_.time_ms = snapshot.creation_time_ms;
@@ -133,15 +118,21 @@ private:
 
     Task<Status> export_point(Runtime runtime, const RestorePoint& point) {
         CO_RETURN_IF_ERROR(point.omission);
-        const Result<Volume> volume = find_exported_volume(point, options_.name);
-        CO_RETURN_IF_ERROR(volume.status());
-        set_source(point, *volume);
+        const Result<ExportedVolume> exported = find_exported_volume(point.catalog, options_.name, options_.volume_id);
+        CO_RETURN_IF_ERROR(exported.status());
+        set_source(runtime, point, *exported);
+        const Volume& volume = exported->volume;
+        if (!volume.is_snapshot() && point.shards.at(shard_).damaged_volumes.contains(volume.id))
+            co_return absl::FailedPreconditionError(
+                fmt::format("a forced takeover has damaged volume {}; export one of its snapshots, or select an "
+                            "earlier restore point with --hold or --before",
+                            volume.name));
         const Root& root = point.shards.at(shard_).root;
-        const VersionFilter filter = *make_version_tree(point.catalog)->make_filter(volume->get_dataset());
+        const VersionFilter filter = *make_version_tree(point.catalog)->make_filter(volume.get_dataset());
         if (to_number(filter.get_family()) < root.lineage.lost_map_volume_limit)
             co_return make_error(StatusCode::kDataLoss,
                                  "objects with the block map of its shard {} are missing or damaged", shard_);
-        CO_RETURN_IF_ERROR(file_.reset_contents(volume->size_bytes));
+        CO_RETURN_IF_ERROR(file_.reset_contents(volume.size_bytes));
         ShardReader reader(runtime, source_);
         CO_RETURN_IF_ERROR(co_await reader.list_ancestor_strips());
         const Result<RunList> runs = co_await load_runs(reader.chunks, root);

@@ -9,6 +9,7 @@ namespace vdarray {
 struct ExportOptions {
     std::string name;  // VOLUME or VOLUME@SNAPSHOT.
     ArraySelection selection;
+    std::optional<VolumeId> volume_id;  // Chooses among the existing and deleted volumes of that name.
     std::function<void(double fraction, uint64_t read_bytes)> on_progress;
 };
 

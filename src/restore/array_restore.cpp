@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "catalog/grant_edits.h"
 #include "common/mutation.h"
 #include "controller/control_plane/array_format.h"
+#include "restore/current_catalog.h"
 #include "rpc/channel.h"
 #include "segment/restore_source.h"
 #include "store/manifest.h"
@@ -71,8 +73,6 @@ Task<ArrayActivity> probe_source(Runtime runtime, const ArraySummary& source, bo
     co_return activity;
 }
 
-bool has_selected_state(const ArraySummary& array) { return array.selected.catalog_state.has_value(); }
-
 size_t count_lost_roots(const RestorePoint& point) {
     return std::ranges::count_if(point.shards, &InspectedShard::is_root_lost);
 }
@@ -117,6 +117,7 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
         manifest_count += state.point_id.has_value() + state.earlier_keys.size();
     if (!point.hold && source.selected.earlier_manifests.empty() && manifest_count > 1)
         advice += "--newest-complete selects the newest restore point that lacks no data, however old.\n";
+    if (!point.hold && source.replica_point_id) advice += "--bucket replica selects the replica's restore point.\n";
     // The drives repair only live strips, and a restore point can need others.
     if (!point.hold && point.instant_ms && !source.root_copies.empty())
         advice += "--newest-shards selects each shard's newest state, which can be complete but is not one instant.\n";
@@ -149,12 +150,24 @@ Result<Lineage> make_lineage(const RestorePoint& point, const ArrayFormatter& fo
                       source.array_id, Lineage::kMaxSourceCount, source.lineage.source_ids.front());
 }
 
-Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_drill) {
+// A host that has survived has later data in its cache. Its NBD sessions become outdated, so that it cannot reconnect.
+void renew_grants(Catalog& catalog, const Catalog& current) {
+    catalog.nbd_sessions = current.nbd_sessions;
+    for (auto& [name, host] : catalog.hosts) {
+        const std::set<VolumeId> ids(host.granted_volumes.begin(), host.granted_volumes.end());
+        revoke_volumes(catalog, host, [](VolumeId) { return true; });
+        grant_volumes(catalog, host, ids);
+    }
+}
+
+Catalog make_catalog(const Config& config, const RestorePoint& point, const CurrentCatalog& current, bool is_drill) {
     const Catalog& source = point.catalog;
     const std::set<ArrayId> source_ids = point.list_array_ids();
     Catalog catalog = source;
+    catalog.version = std::max(catalog.version, current.catalog.version);  // The ids of new secrets follow from it.
     for (const InspectedShard& shard : point.shards)
         catalog.version = std::max(catalog.version, shard.root.checkpoint.catalog_version);
+    if (!is_drill) renew_grants(catalog, current.catalog);
     ++catalog.version;
     for (const InspectedShard& shard : point.shards) {
         for (const VolumeId id : shard.unknown_volumes) {
@@ -174,6 +187,8 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
     catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
     if (!is_drill) catalog.restore.conflicting_ids = source.list_conflicting_arrays();
+    if (!is_drill && catalog.feature_version >= kSecondFeatureVersion)
+        catalog.restore.superseded_versions = current.superseded_versions;
     catalog.holds.clear();
     if (source.event_log.archived_batch_count > 0) catalog.event_log.source_id = source.array_id;
     catalog.event_log.states.clear();
@@ -206,15 +221,11 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     CO_RETURN_IF_ERROR(started_root.status());
     // A few drives from an abandoned restore must not choose the source.
     if (formatter.is_first_group_formatted()) CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
-    const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, options.source);
+    const Result<std::vector<ArraySummary>> arrays = co_await select_one_array(runtime, options.source);
     CO_RETURN_IF_ERROR(arrays.status());
-    if (std::ranges::count(*arrays, arrays->front().array_id, &ArraySummary::array_id) != std::ssize(*arrays)) {
-        co_return make_error(StatusCode::kInvalidArgument,
-                             "the bucket holds several arrays; choose one with --array-id:\n{}",
-                             describe_arrays(*arrays));
-    }
-    ArraySummary source = *std::ranges::max_element(*arrays, {}, has_selected_state);
-    if (options.source.array_id && !options.is_drill) source = co_await search_conflicting_arrays(runtime, source);
+    ArraySummary source = arrays->front();
+    if (options.source.array_id || !options.source.bucket.empty())
+        source = co_await search_conflicting_arrays(runtime, source);
     options.source.array_id = source.array_id;
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
@@ -232,12 +243,12 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     // A drill's source can delete what it no longer holds, so only a bucket with the hold counts.
     const bool is_drill = options.is_drill;
     const bool uses_both_buckets =
-        !is_drill || (source.selected.hold && std::ranges::count_if(*arrays, has_selected_state) > 1);
+        !is_drill || (source.selected.hold && std::ranges::count_if(*arrays, &ArraySummary::has_selected_state) > 1);
     const InspectionOptions inspection{.uses_both_buckets = uses_both_buckets, .extends_volumes = true};
     Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, inspection);
     CO_RETURN_IF_ERROR(point.status());
     // A hold of format version 2 or 3 has an object for each shard, and the other bucket can have more of them.
-    if (arrays->back().bucket != source.bucket && has_selected_state(arrays->back()) && count_lost_roots(*point) > 0) {
+    if (arrays->back().bucket != source.bucket && arrays->back().has_selected_state() && count_lost_roots(*point) > 0) {
         Result<RestorePoint> other_point = co_await inspect_restore_point(runtime, config, arrays->back(), inspection);
         CO_RETURN_IF_ERROR(other_point.status());
         if (count_lost_roots(*other_point) < count_lost_roots(*point)) point = std::move(other_point);
@@ -253,9 +264,16 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     }
     const Result<Lineage> lineage = make_lineage(*point, formatter);
     CO_RETURN_IF_ERROR(lineage.status());
+    const Result<CurrentCatalog> current = select_current_catalog(source, point->catalog, options.credentials_array_id);
+    CO_RETURN_IF_ERROR(current.status());
+    const KeyList& file_keys = config.encryption.keys;
+    CO_RETURN_IF_ERROR(adopt_current_key(runtime, *point, current->catalog, file_keys, options.accepts_retired_key));
+    HostChanges host_changes = adopt_current_hosts(*point, current->catalog, file_keys);
+    remove_revoked_tokens(point->catalog, current->catalog);
 
-    Catalog catalog = make_catalog(config, *point, is_drill);
-    for (const ArrayId id : source.conflicting_ids) {
+    Catalog catalog = make_catalog(config, *point, *current, is_drill);
+    for (const Catalog& conflicting : source.conflicting_catalogs) {
+        const ArrayId id = conflicting.array_id;
         if (!is_drill && id != started_root->array_id && std::ranges::count(catalog.restore.conflicting_ids, id) == 0)
             catalog.restore.conflicting_ids.push_back(id);
     }
@@ -272,7 +290,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
     CO_RETURN_IF_ERROR(co_await formatter.store_roots(
         catalog, lineage->first_epoch, make_roots(*point, *lineage, catalog.branches.next_generation - 1)));
-    co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running};
+    co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running, std::move(host_changes)};
 }
 
 }  // namespace vdarray

@@ -41,7 +41,9 @@ std::string describe_arrays(std::span<const ArraySummary> arrays) {
             if (shard != kCatalogShard) last_flush_ms = std::max(last_flush_ms, root.checkpoint.restore_point_ms);
         }
         if (last_flush_ms != 0) line += "; last flush at " + format_unix_time(last_flush_ms);
-        if (std::ranges::count(arrays, array.array_id, &ArraySummary::array_id) > 1)
+        if (array.root_copies.empty() && !array.states.valid.empty())
+            line += "; last restore point at " + format_unix_time(array.states.valid.back().time_ms);
+        if (std::ranges::count(arrays, array.bucket, &ArraySummary::bucket) != std::ssize(arrays))
             line += fmt::format("; in [{}]", array.bucket);
         for (const std::string& name : array.list_hold_names()) line += "; hold " + name;
     }

@@ -1,20 +1,22 @@
 #include "restore/bucket_discovery.h"
-#include <fmt/format.h>
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <charconv>
 #include <set>
 
-#include "common/unix_time.h"
 #include "io/object_listing.h"
 #include "log/root_copies.h"
-#include "replica/retention.h"
+#include "restore/earlier_points.h"
+#include "restore/replica_relevance.h"
 #include "restore/state_selection.h"
 #include "segment/restore_source.h"
 
 namespace vdarray {
 namespace {
+
+constexpr Duration kBucketProbeTimeout = 10s;
 
 Task<Result<std::vector<ArrayId>>> list_array_prefixes(Runtime runtime) {
     std::vector<ArrayId> array_ids;
@@ -80,49 +82,89 @@ std::string describe_remedy(const Status& error, std::string_view table) {
     return fmt::format("check the endpoint, bucket and credentials of [{}]", table);
 }
 
-Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, const ArraySelection& selection) {
-    const std::optional<ArrayId> array_id = selection.array_id;
-    const std::pair<std::string, ObjectStore*> tables[] = {{"restore_source", runtime.source_object_store},
-                                                           {"object_store", &runtime.object_store},
-                                                           {"replica", runtime.replica_object_store}};
-    if (std::ranges::count(tables, std::pair<std::string, ObjectStore*>(selection.bucket, nullptr)) > 0) {
+// Bounds the wait for a bucket that a command can do without.
+Task<Status> probe_bucket(Runtime bucket, std::string table, std::optional<ArrayId> array_id) {
+    const std::string prefix = array_id ? get_restore_points_prefix(*array_id) : "";
+    const auto list_objects = [&] { return bucket.object_store.list_objects(prefix, ""); };
+    const std::optional<Result<ObjectListing>> page =
+        co_await await_with_timeout(retry_request(bucket.random, list_objects), kBucketProbeTimeout);
+    const Status status = page ? page->status() : absl::UnavailableError("the listing timed out");
+    if (status.ok()) co_return status;
+    co_return make_error(status.code(), "cannot list the bucket of [{}]: {}; {}", table, get_message(status),
+                         describe_remedy(status, table));
+}
+
+// Appends to `arrays`. If access to one array is denied, it continues with the others before it fails.
+Task<Status> search_bucket(Runtime bucket, std::string table, const ArraySelection& selection,
+                           std::vector<ArraySummary>& arrays) {
+    Result<std::vector<ArrayId>> array_ids = std::vector{selection.array_id.value_or(0)};
+    if (!selection.array_id) array_ids = co_await list_array_prefixes(bucket);
+    if (!array_ids.ok()) {
+        co_return make_error(array_ids.status().code(),
+                             "cannot search the bucket of [{}] for arrays: {}; {}, or avoid the search with --array-id",
+                             table, get_message(array_ids.status()), describe_remedy(array_ids.status(), table));
+    }
+    Status status;
+    for (const ArrayId id : *array_ids) {
+        Result<std::optional<ArraySummary>> array = co_await summarize_array(bucket, id, table);
+        if (array.ok()) {
+            if (array->has_value()) arrays.push_back(**std::move(array));
+            continue;
+        }
+        const bool is_denied = absl::IsPermissionDenied(array.status());
+        // A drill's own credentials need not cover its source's prefix.
+        if (is_denied && !selection.hold_name.empty() && std::ranges::count(arrays, id, &ArraySummary::array_id) > 0)
+            continue;
+        status.Update(make_error(array.status().code(), "cannot read prefix {} in the bucket of [{}]: {}; {}",
+                                 get_array_prefix(id), table, get_message(array.status()),
+                                 describe_remedy(array.status(), table)));
+        if (!is_denied) break;
+    }
+    co_return status;
+}
+
+using Bucket = std::pair<std::string, ObjectStore*>;  // With the name of its table.
+
+// In the order of preference.
+std::vector<Bucket> list_buckets(const Runtime& runtime) {
+    std::vector<Bucket> buckets{{"restore_source", runtime.source_object_store},
+                                {"object_store", &runtime.object_store},
+                                {"replica", runtime.replica_object_store}};
+    std::erase_if(buckets, [](const auto& entry) { return entry.second == nullptr; });
+    return buckets;
+}
+
+struct FoundArrays {
+    std::vector<ArraySummary> arrays;
+    Status replica_status;  // After an error, `arrays` can lack those of the replica.
+};
+
+Task<Result<FoundArrays>> find_arrays(Runtime runtime, const ArraySelection& selection) {
+    auto buckets = list_buckets(runtime);
+    FoundArrays found;
+    std::vector<ArraySummary> replica_arrays;
+    if (!selection.bucket.empty()) {
+        std::erase_if(buckets, [&](const auto& entry) { return entry.first != selection.bucket; });
+    } else if (runtime.replica_object_store != nullptr) {
+        // It is read first, so that it is never found ahead of the first bucket of a running array.
+        buckets.pop_back();
+        const Runtime replica = runtime.replace_object_store(*runtime.replica_object_store);
+        found.replica_status = co_await probe_bucket(replica, "replica", selection.array_id);
+        if (found.replica_status.ok())
+            found.replica_status = co_await search_bucket(replica, "replica", selection, replica_arrays);
+    }
+    if (buckets.empty()) {
         co_return make_error(StatusCode::kInvalidArgument, "--bucket {0} needs a [{0}] table in the configuration file",
                              selection.bucket);
     }
-    std::vector<ArraySummary> arrays;
-    for (const auto& [table, object_store] : tables) {
-        // The replica is never newer than the first bucket, and can be unreachable.
-        const bool is_searched = selection.bucket.empty()
-                                     ? object_store != runtime.replica_object_store || arrays.empty()
-                                     : selection.bucket == table;
-        if (!is_searched || object_store == nullptr) continue;
+    for (const auto& [table, object_store] : buckets) {
         const Runtime bucket = runtime.replace_object_store(*object_store);
-        Result<std::vector<ArrayId>> array_ids = std::vector{array_id.value_or(0)};
-        if (!array_id) array_ids = co_await list_array_prefixes(bucket);
-        if (!array_ids.ok()) {
-            co_return make_error(
-                array_ids.status().code(),
-                "cannot search the bucket of [{}] for arrays: {}; {}, or avoid the search with --array-id", table,
-                get_message(array_ids.status()), describe_remedy(array_ids.status(), table));
-        }
-        for (const ArrayId id : *array_ids) {
-            Result<std::optional<ArraySummary>> array = co_await summarize_array(bucket, id, table);
-            // A drill's own credentials need not cover its source's prefix.
-            if (absl::IsPermissionDenied(array.status()) && !selection.hold_name.empty() &&
-                std::ranges::count(arrays, id, &ArraySummary::array_id) > 0)
-                continue;
-            if (!array.ok()) {
-                co_return make_error(array.status().code(), "cannot read prefix {} in the bucket of [{}]: {}; {}",
-                                     get_array_prefix(id), table, get_message(array.status()),
-                                     describe_remedy(array.status(), table));
-            }
-            if (array->has_value()) arrays.push_back(**std::move(array));
-        }
+        CO_RETURN_IF_ERROR(co_await search_bucket(bucket, table, selection, found.arrays));
     }
-    co_return arrays;
+    if (found.arrays.empty()) CO_RETURN_IF_ERROR(found.replica_status);
+    std::ranges::move(replica_arrays, std::back_inserter(found.arrays));
+    co_return found;
 }
-
-bool is_drill(const ArraySummary& array) { return array.catalog.ok() && array.catalog->restore.is_drill; }
 
 // A restored array that has never served has no data of its own. One that has can be in production, even a drill.
 bool is_disposable(const ArraySummary& array, std::span<const ArraySummary> arrays) {
@@ -140,9 +182,19 @@ void find_conflicting_arrays(std::span<ArraySummary> arrays) {
                 other.catalog->get_host_visible_id() != array.catalog->get_host_visible_id())
                 continue;
             array.next_volume_id = std::max(array.next_volume_id, other.next_volume_id);
-            if (other.array_id != array.array_id) array.conflicting_ids.push_back(other.array_id);
+            if (other.array_id != array.array_id) array.conflicting_catalogs.push_back(*other.catalog);
         }
     }
+}
+
+bool has_one_array(std::span<const ArraySummary> arrays) {
+    return std::ranges::count(arrays, arrays.front().array_id, &ArraySummary::array_id) == std::ssize(arrays);
+}
+
+Status append_array_list(const Status& error, std::span<const ArraySummary> arrays) {
+    return make_error(error.code(), "{}\n{}:\n{}", get_message(error),
+                      has_one_array(arrays) ? "The bucket has" : "--array-id selects one of these arrays",
+                      describe_arrays(arrays));
 }
 
 Result<std::vector<ArraySummary>> select_states(std::span<const ArraySummary> arrays, const ArraySelection& selection) {
@@ -153,11 +205,7 @@ Result<std::vector<ArraySummary>> select_states(std::span<const ArraySummary> ar
     std::vector<ArraySummary> selected;
     for (const auto& [array_id, copies] : copies_by_id) {
         Result<std::vector<ArraySummary>> result = select_state(copies, selection);
-        if (!result.ok()) {
-            return make_error(result.status().code(), "{}\n{}:\n{}", get_message(result.status()),
-                              copies_by_id.size() > 1 ? "--array-id selects one of these arrays" : "The bucket has",
-                              describe_arrays(arrays));
-        }
+        if (!result.ok()) return append_array_list(result.status(), arrays);
         std::ranges::move(*result, std::back_inserter(selected));
     }
     return selected;
@@ -193,7 +241,7 @@ Status check_unselected_arrays(std::span<const ArraySummary> arrays, std::span<c
         const auto is_ambiguous = [&](const ArraySummary& other) {
             const bool is_qualified = other.selected.hold->name != hold_name;
             return !is_qualified &&
-                   (is_listed || (array.has_served && !is_drill(array) && !are_related_by_restore(array, other)));
+                   (is_listed || (array.has_served && !array.is_drill() && !are_related_by_restore(array, other)));
         };
         if (std::ranges::none_of(selected, is_ambiguous)) continue;
         return make_error(StatusCode::kInvalidArgument,
@@ -204,79 +252,100 @@ Status check_unselected_arrays(std::span<const ArraySummary> arrays, std::span<c
     return {};
 }
 
-Task<Status> select_earlier_point(Runtime runtime, ArraySummary& array, uint64_t time_ms) {
-    SelectedState& selected = array.selected;
-    if (!selected.base_state || !selected.base_state->point_id)
-        co_return make_error(StatusCode::kInvalidArgument, "--before needs the restore points of release 0.6 or later");
-    const Runtime bucket = runtime.replace_object_store(*array.object_store);
-    const std::vector<RestorePointKey> keys = std::exchange(selected.earlier_manifests, {});
-    if (selected.base_state->time_ms <= time_ms) co_return Status();
-    const Result<size_t> count = co_await count_manifests_up_to(bucket, keys, time_ms);
-    CO_RETURN_IF_ERROR(count.status());
-    Result<StoredState> state = *selected.base_state;
-    if (!keys.empty()) state = co_await read_stored_state(bucket, keys[std::max<size_t>(*count, 1) - 1]);
-    CO_RETURN_IF_ERROR(state.status());
-    if (*count == 0) {
-        co_return make_error(
-            StatusCode::kNotFound,
-            "the oldest restore point of array {:016x} in the bucket of [{}] is from {}, after --before {}{}",
-            array.array_id, array.bucket, format_unix_time(state->time_ms), format_unix_time(time_ms),
-            array.root_copies.empty() ? "" : "; a replica keeps earlier ones, for --bucket replica");
+Task<Result<std::vector<ArraySummary>>> select_earlier_points(Runtime runtime, std::span<const ArraySummary> arrays,
+                                                              std::span<const ArraySummary> selected,
+                                                              uint64_t time_ms) {
+    std::map<ArrayId, std::vector<ArraySummary>> copies_by_id;
+    for (const ArraySummary& copy : selected) copies_by_id[copy.array_id].push_back(copy);
+    std::vector<ArraySummary> earlier;
+    for (auto& [array_id, copies] : copies_by_id) {
+        Result<std::vector<ArraySummary>> result = co_await select_earlier_point(runtime, std::move(copies), time_ms);
+        if (!result.ok()) co_return append_array_list(result.status(), arrays);
+        std::ranges::move(*result, std::back_inserter(earlier));
     }
-    selected.catalog_state = selected.base_state = *std::move(state);
-    selected.has_later_shards = false;
-    co_return Status();
+    co_return earlier;
 }
 
 }  // namespace
 
 Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySelection selection) {
-    Result<std::vector<ArraySummary>> arrays = co_await find_arrays(runtime, selection);
-    CO_RETURN_IF_ERROR(arrays.status());
-    if (arrays->empty()) {
+    Result<FoundArrays> found = co_await find_arrays(runtime, selection);
+    CO_RETURN_IF_ERROR(found.status());
+    std::vector<ArraySummary>& arrays = found->arrays;
+    if (arrays.empty()) {
         co_return make_error(StatusCode::kNotFound, "the bucket holds no array{}",
                              selection.array_id ? fmt::format(" {:016x}", *selection.array_id) : "");
     }
-    find_conflicting_arrays(*arrays);
+    find_conflicting_arrays(arrays);
+    remove_irrelevant_replica_copies(arrays, selection);
     // Only the order of the printed lists depends on these times.
-    std::ranges::sort(*arrays, {}, [](const ArraySummary& array) {
-        return array.catalog.ok() ? array.catalog->creation_time_ms : 0;
+    std::ranges::sort(arrays, {}, [buckets = list_buckets(runtime)](const ArraySummary& array) {
+        return std::pair(array.catalog.ok() ? array.catalog->creation_time_ms : 0,
+                         std::ranges::find(buckets, Bucket(array.bucket, array.object_store)) - buckets.begin());
     });
-    Result<std::vector<ArraySummary>> selected = select_states(*arrays, selection);
+    Result<std::vector<ArraySummary>> selected = select_states(arrays, selection);
     CO_RETURN_IF_ERROR(selected.status());
     if (selected->empty() && selection.timeline_id) {
         co_return make_error(
             StatusCode::kNotFound,
             "the bucket has no {} on timeline {:016x}; without --timeline, the command lists any forks:\n{}",
             selection.hold_name.empty() ? "restore point" : "hold " + selection.hold_name, *selection.timeline_id,
-            describe_arrays(*arrays));
+            describe_arrays(arrays));
     }
     if (!selection.hold_name.empty() && !selection.timeline_id)
-        CO_RETURN_IF_ERROR(check_unselected_arrays(*arrays, *selected, selection.hold_name));
+        CO_RETURN_IF_ERROR(check_unselected_arrays(arrays, *selected, selection.hold_name));
     if (selected->empty()) {
         co_return make_error(StatusCode::kNotFound, "no array in the bucket has an active hold {:?}:\n{}",
-                             selection.hold_name, describe_arrays(*arrays));
+                             selection.hold_name, describe_arrays(arrays));
     }
-    for (ArraySummary& array : *selected) {
-        if (selection.max_time_ms)
-            CO_RETURN_IF_ERROR(co_await select_earlier_point(runtime, array, *selection.max_time_ms));
+    if (const Status& status = found->replica_status; !status.ok()) {
+        if (is_replica_needed(arrays, *selected, selection)) {
+            co_return make_error(status.code(), "{}. It can have a later restore point; --bucket {} ignores it",
+                                 get_message(status), selected->front().bucket);
+        }
+        spdlog::warn("continuing without the replica: {}", get_message(status));
     }
-    if (selection.array_id || !std::ranges::all_of(*selected, is_drill)) co_return selected;
+    if (selection.max_time_ms) {
+        selected = co_await select_earlier_points(runtime, arrays, *selected, *selection.max_time_ms);
+        CO_RETURN_IF_ERROR(selected.status());
+    }
+    if (selection.array_id || !std::ranges::all_of(*selected, &ArraySummary::is_drill)) co_return selected;
     co_return make_error(StatusCode::kInvalidArgument, "only a drill was found; to use it, add --array-id:\n{}",
-                         describe_arrays(*arrays));
+                         describe_arrays(arrays));
+}
+
+Task<Result<std::vector<ArraySummary>>> select_one_array(Runtime runtime, ArraySelection selection) {
+    Result<std::vector<ArraySummary>> copies = co_await select_arrays(runtime, std::move(selection));
+    CO_RETURN_IF_ERROR(copies.status());
+    if (!has_one_array(*copies)) {
+        co_return make_error(StatusCode::kInvalidArgument,
+                             "the bucket holds several arrays; choose one with --array-id:\n{}",
+                             describe_arrays(*copies));
+    }
+    std::iter_swap(copies->begin(), std::ranges::max_element(*copies, {}, &ArraySummary::has_selected_state));
+    co_return copies;
 }
 
 Task<ArraySummary> search_conflicting_arrays(Runtime runtime, ArraySummary array) {
     std::vector<ArraySummary> arrays{std::move(array)};
-    for (ObjectStore* object_store : get_object_stores(runtime)) {
+    for (const auto& [table, object_store] : list_buckets(runtime)) {
         const Runtime bucket = runtime.replace_object_store(*object_store);
-        for (const ArrayId id : (co_await list_array_prefixes(bucket)).value_or(std::vector<ArrayId>())) {
-            if (id == arrays.front().array_id) continue;
-            if (auto other = (co_await summarize_array(bucket, id, "")).value_or(std::nullopt))
+        std::vector<ArrayId> array_ids{arrays.front().array_id};
+        const Status status = co_await probe_bucket(bucket, table, std::nullopt);
+        if (absl::IsUnavailable(status)) {
+            spdlog::warn("hosts, tokens and keys can be older than those in another bucket: {}", get_message(status));
+            continue;
+        }
+        if (status.ok()) array_ids = (co_await list_array_prefixes(bucket)).value_or(array_ids);
+        for (const ArrayId id : array_ids) {
+            if (id == arrays.front().array_id && object_store == arrays.front().object_store) continue;
+            if (auto other = (co_await summarize_array(bucket, id, table)).value_or(std::nullopt))
                 arrays.push_back(*std::move(other));
         }
     }
+    arrays.front().conflicting_catalogs.clear();
     find_conflicting_arrays(arrays);
+    add_later_catalogs(arrays.front(), arrays);
     co_return std::move(arrays.front());
 }
 

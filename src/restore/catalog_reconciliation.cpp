@@ -5,6 +5,7 @@
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "common/names.h"
+#include "controller/data_path/shard_datasets.h"
 #include "encryption/data_keys.h"
 #include "store/manifest.h"
 
@@ -81,6 +82,22 @@ void omit_unrestorable_datasets(RestorePoint& point) {
         fmt::join(point.omitted_datasets.freed_volume_names, ", ")));
 }
 
+void find_damaged_volumes(RestorePoint& point) {
+    point.catalog.version_tree = make_version_tree(point.catalog);
+    const std::vector<const Volume*> volumes = list_volume_entries(point.catalog);
+    for (InspectedShard& shard : point.shards) {
+        if (!shard.root.checkpoint.retained_heads) continue;
+        const ShardDatasets datasets(shard.root, point.catalog);
+        for (const Volume* volume : volumes) {
+            if (volume->shard != shard.root.shard || volume->is_snapshot() ||
+                !datasets.is_dataset_damaged(volume->get_dataset()))
+                continue;
+            shard.damaged_volumes.insert(volume->id);
+            shard.unreadable_volumes.insert(volume->id);
+        }
+    }
+}
+
 void reconcile_encryption(RestorePoint& point) {
     EncryptionState& state = point.catalog.encryption;
     for (const InspectedShard& shard : point.shards) {
@@ -92,21 +109,6 @@ void reconcile_encryption(RestorePoint& point) {
                                          "shard {} uses data key {}, and the copy of the catalog predates that key, so "
                                          "blocks written since then are unreadable",
                                          shard.root.shard, number));
-    }
-}
-
-void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog) {
-    if (newest_catalog.version <= catalog.version) return;
-    std::erase_if(catalog.tokens, [&](const auto& entry) {
-        const auto newest = newest_catalog.tokens.find(entry.first);
-        return newest == newest_catalog.tokens.end() || newest->second.digest != entry.second.digest;
-    });
-}
-
-void update_host_secrets(Catalog& catalog, const Catalog& newest_catalog) {
-    if (newest_catalog.version <= catalog.version) return;
-    for (auto& [name, host] : catalog.hosts) {
-        if (newest_catalog.hosts.contains(name)) host.secrets = newest_catalog.hosts.at(name).secrets;
     }
 }
 

@@ -12,11 +12,10 @@ void revive_kept_volumes(Catalog& catalog, HoldId id);
 // be restored. It can also list volumes whose data the shard has dropped.
 void reconcile_with_catalog(RestorePoint& point);
 void omit_unrestorable_datasets(RestorePoint& point);
+// Finds the volumes whose blocks a shard had freed before a forced takeover accepted an earlier catalog.
+void find_damaged_volumes(RestorePoint& point);
 // The shards can be earlier or later than the catalog.
 void reconcile_encryption(RestorePoint& point);
-void remove_revoked_tokens(Catalog& catalog, const Catalog& newest_catalog);
-// Hosts have their newest secrets, and a removed one may have leaked.
-void update_host_secrets(Catalog& catalog, const Catalog& newest_catalog);
 // A later catalog has every earlier data key, so the current key restores a state from before a rotation.
 Status load_data_keys(RestorePoint& point, const ArraySummary& array, const KeyList& keys);
 

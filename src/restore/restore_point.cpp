@@ -18,6 +18,7 @@ namespace {
 
 constexpr size_t kConcurrentShardCount = 4;
 constexpr int kMaxManifestChangeCount = 8;
+constexpr const char* kDeletedSuffix = " (deleted)";
 
 // Returns a restore point without shards.
 Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, const SelectedState& selected) {
@@ -125,19 +126,30 @@ Task<Result<bool>> select_successor(Runtime bucket, SelectedState& selected) {
 
 std::vector<InspectedVolume> RestorePoint::list_volumes() const {
     std::vector<InspectedVolume> volumes;
+    const auto make_entry = [this](const Volume& volume, std::string name) {
+        const InspectedShard& shard = shards.at(volume.shard);
+        return InspectedVolume{std::move(name), instant_ms.value_or(shard.root.checkpoint.restore_point_ms),
+                               shard.unreadable_volumes.contains(volume.id),
+                               shard.degraded_volumes.contains(volume.id)};
+    };
+    std::map<VolumeId, std::pair<const Volume*, std::string_view>> sources;  // With the suffix of the name.
     for (const auto& [id, volume] : catalog.volumes) {
         if (volume.is_deleting) continue;
-        const InspectedShard& shard = shards.at(volume.shard);
-        volumes.push_back({volume.name, instant_ms.value_or(shard.root.checkpoint.restore_point_ms),
-                           shard.unreadable_volumes.contains(id), shard.degraded_volumes.contains(id)});
+        sources[id] = {&volume, ""};
+        volumes.push_back(make_entry(volume, volume.name));
+    }
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        sources[deleted.volume.id] = {&deleted.volume, kDeletedSuffix};
+        InspectedVolume entry = make_entry(deleted.volume, deleted.volume.name + kDeletedSuffix);
+        if (entry.is_unreadable || entry.is_degraded) volumes.push_back(std::move(entry));
     }
     for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
         for (const SnapshotMember& member : snapshot.members) {
-            const Volume* source = catalog.find_volume(member.volume);
-            if (source != nullptr &&
-                shards.at(source->shard).unreadable_snapshots.contains({member.branch, snapshot.generation})) {
-                volumes.push_back(
-                    {source->name + '@' + snapshot.name, snapshot.creation_time_ms, /*is_unreadable=*/true});
+            if (!sources.contains(member.volume)) continue;
+            const auto& [source, suffix] = sources.at(member.volume);
+            if (shards.at(source->shard).unreadable_snapshots.contains({member.branch, snapshot.generation})) {
+                volumes.push_back({fmt::format("{}@{}{}", source->name, snapshot.name, suffix),
+                                   snapshot.creation_time_ms, /*is_unreadable=*/true});
             }
         }
     }
@@ -184,10 +196,6 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         CO_RETURN_IF_ERROR(point.status());
         point->bucket = array.bucket;
         CO_RETURN_IF_ERROR(load_data_keys(*point, array, config.encryption.keys));
-        for (const Catalog& later : array.selected.later_catalogs) {
-            remove_revoked_tokens(point->catalog, later);
-            update_host_secrets(point->catalog, later);
-        }
         SegmentDamage damage;
         auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments, damage});
         CO_RETURN_IF_ERROR(shards.status());
@@ -195,12 +203,19 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         if (!point->instant_ms) reconcile_with_catalog(*point);
         reconcile_encryption(*point);
         omit_unrestorable_datasets(*point);
+        find_damaged_volumes(*point);
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;
         if (lacks_data && !selected.earlier_manifests.empty()) {
             if (!newest_incomplete_point) newest_incomplete_point = *point;
             const Result<bool> has_predecessor = co_await select_predecessor(bucket, selected);
             CO_RETURN_IF_ERROR(has_predecessor.status());
+            if (*has_predecessor && selected.base_state->point_id < array.replica_point_id) {
+                co_return make_error(StatusCode::kFailedPrecondition,
+                                     "the newest restore point in the bucket of [{0}] lacks data, and the replica has "
+                                     "later ones than the next there; add --bucket replica, or else --bucket {0}",
+                                     array.bucket);
+            }
             if (*has_predecessor) continue;
         }
         if (lacks_data && newest_incomplete_point) co_return *std::move(newest_incomplete_point);

@@ -7,6 +7,7 @@
 #include "format/root.h"
 #include "restore/bucket_discovery.h"
 #include "restore/restorable_datasets.h"
+#include "segment/bucket_segments.h"
 
 namespace vdarray {
 
@@ -21,9 +22,11 @@ struct InspectedShard {
     std::set<VolumeId> unknown_volumes;           // They have data, and the catalog is too old to list them.
     std::map<VolumeId, uint64_t> extended_sizes;  // The end of the data, if that is beyond the catalog's size.
     std::set<VolumeId> unreadable_volumes;
+    std::set<VolumeId> damaged_volumes;   // Those of them whose reads would give other data. See ShardDatasets.
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
     std::set<VolumeDataset> unreadable_snapshots;
-    std::set<ArrayId> array_ids;  // Of the prefixes that hold its strips.
+    std::set<ArrayId> array_ids;                 // Of the prefixes that hold its strips.
+    std::vector<StripLocation> other_locations;  // Those besides the array's own that were listed for missing strips.
 };
 
 struct InspectedVolume {
@@ -47,7 +50,7 @@ struct RestorePoint {
     OmittedDatasets omitted_datasets;  // They were removed from `catalog`.
     KeyList data_keys;
 
-    // Also lists the snapshots that are unreadable.
+    // Also lists the snapshots that are unreadable, and the recoverable volumes that lack strips.
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
     std::set<ArrayId> list_array_ids() const;

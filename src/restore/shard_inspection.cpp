@@ -49,9 +49,7 @@ public:
           reader_{segments_, address_} {}
 
     Task<Result<InspectedShard>> inspect_shard() {
-        CO_RETURN_IF_ERROR(co_await add_other_locations());
-        CO_RETURN_IF_ERROR(co_await load_newest_root());
-        CO_RETURN_IF_ERROR(co_await check_segments());
+        CO_RETURN_IF_ERROR(co_await find_strips());
         CO_RETURN_IF_ERROR(co_await assess_segments());
         if (context_.options.extends_volumes && !context_.point.instant_ms)
             CO_RETURN_IF_ERROR(co_await find_extended_sizes());
@@ -62,25 +60,66 @@ public:
                 if (usage.volume >= catalog_.next_volume_id) result_.unknown_volumes.insert(usage.volume);
             }
         }
+        context_.damage.merge(damage_);
         co_return std::move(result_);
     }
 
 private:
-    // Access to a source may have been revoked. Any strip that is needed from it then counts as missing.
-    Task<Status> add_other_locations() {
+    // Where the restored array's nodes would look for a strip besides the selected bucket. The replica is last.
+    std::vector<std::vector<StripLocation>> list_other_locations() const {
         // A whole hold needs no source.
-        if (context_.selected.hold && !context_.options.uses_both_buckets) co_return Status();
+        if (context_.selected.hold && !context_.options.uses_both_buckets) return {};
         std::vector<ArrayId> array_ids(address_.lineage.source_ids.rbegin(), address_.lineage.source_ids.rend());
         std::erase(array_ids, 0);
+        std::vector<StripLocation> replica_locations;
+        if (ObjectStore* replica = context_.runtime.replica_object_store;
+            replica != nullptr && !catalog_.restore.needed_source_ids.empty()) {
+            for (const ArrayId array_id : array_ids) replica_locations.push_back({replica, array_id});
+        }
         if (context_.options.uses_both_buckets) array_ids.push_back(address_.array_id);
+        std::vector<StripLocation> locations;
         for (const ArrayId array_id : array_ids) {
             for (ObjectStore* object_store : get_object_stores(context_.runtime)) {
-                if (array_id == address_.array_id && object_store == &context_.bucket.object_store) continue;
-                Status status = co_await segments_.add_location({object_store, array_id});
-                if (absl::IsUnavailable(status)) co_return status;
+                if (array_id != address_.array_id || object_store != &context_.bucket.object_store)
+                    locations.push_back({object_store, array_id});
             }
         }
-        co_return Status();
+        return {locations, replica_locations};
+    }
+
+    // Other buckets can be unreachable, so they are listed only if strips are missing, and matter only if data is.
+    // Access to a source may have been revoked. Any strip that is needed from it then counts as missing.
+    Task<Status> find_strips() {
+        CO_RETURN_IF_ERROR(co_await load_newest_root());
+        CO_RETURN_IF_ERROR(co_await check_segments());
+        Status listing_status;
+        for (const std::vector<StripLocation>& locations : list_other_locations()) {
+            if (locations.empty() || !lacks_strips(/*tolerated_count=*/0)) continue;
+            for (const StripLocation& location : locations) {
+                const Status status = co_await segments_.add_location(location);
+                if (absl::IsUnavailable(status)) {
+                    listing_status.Update(status);
+                } else {
+                    result_.other_locations.push_back(location);
+                }
+            }
+            std::erase_if(loaded_runs_, [](const auto& entry) { return entry.second == nullptr; });
+            for (const auto& [segment, count] : std::exchange(missing_strip_counts_, {}))
+                checked_segments_.erase(segment);
+            damage_.clear();
+            CO_RETURN_IF_ERROR(co_await load_newest_root());
+            CO_RETURN_IF_ERROR(co_await check_segments());
+        }
+        co_return lacks_strips(kParityStripCount) ? listing_status : Status();
+    }
+
+    // True if a run is lost, or a live segment lacks more than `tolerated_count` strips.
+    bool lacks_strips(size_t tolerated_count) const {
+        const RunMerger merger(reader_, runs_);
+        return has_lost_run_ || std::ranges::any_of(merger.get_segments(), [&](const SegmentUsage& segment) {
+                   const auto missing = missing_strip_counts_.find(segment.id);
+                   return missing != missing_strip_counts_.end() && missing->second > tolerated_count;
+               });
     }
 
     // A shard whose root copy is missing, corrupt or from an interrupted restore has lost its whole block map.
@@ -129,7 +168,7 @@ private:
     }
 
     void record_unreadable_run(const RunReference& run) {
-        context_.damage.emplace(address_.shard, run.address.segment, run.address.segment.get_width());
+        damage_.emplace(address_.shard, run.address.segment, run.address.segment.get_width());
     }
 
     // Returns true if one of them is lost.
@@ -153,7 +192,9 @@ private:
     void set_root(Root root, const ManifestState& state) {
         runs_.clear();
         for (const RunReference& reference : state.runs) runs_.push_back(loaded_runs_.at(encode(reference)));
-        if (const auto lost_run = std::ranges::find(runs_, nullptr); lost_run != runs_.end()) {
+        const auto lost_run = std::ranges::find(runs_, nullptr);
+        has_lost_run_ = lost_run != runs_.end();
+        if (has_lost_run_) {
             runs_.erase(lost_run, runs_.end());
             // A collection pass cannot continue without all of its inputs.
             std::erase_if(runs_, [](const RunPointer& run) { return run->is_partial(); });
@@ -228,7 +269,7 @@ private:
             const auto missing = missing_strip_counts_.find(segment.id);
             if (missing == missing_strip_counts_.end()) continue;
             result_.missing_strip_count += missing->second;
-            context_.damage.emplace(address_.shard, segment.id, missing->second);
+            damage_.emplace(address_.shard, segment.id, missing->second);
             (missing->second > kParityStripCount ? lost_segments : degraded_segments).insert(segment.id);
         }
         if (context_.options.finds_degraded_volumes && !degraded_segments.empty()) {
@@ -289,9 +330,10 @@ private:
     }
 
     void add_volumes_below(VolumeId limit, std::set<VolumeId>& volumes) const {
-        for (const auto& [id, volume] : catalog_.volumes) {
-            if (volume.shard == address_.shard && has_lost_map(*catalog_.version_tree, volume, limit))
-                volumes.insert(id);
+        for (const Volume* volume : list_volume_entries(catalog_)) {
+            if (volume->shard == address_.shard && !volume->is_snapshot() &&
+                has_lost_map(*catalog_.version_tree, *volume, limit))
+                volumes.insert(volume->id);
         }
     }
 
@@ -304,6 +346,8 @@ private:
     std::set<SegmentId> checked_segments_;
     std::map<SegmentId, size_t> missing_strip_counts_;
     RunList runs_;
+    bool has_lost_run_ = false;
+    SegmentDamage damage_;
     InspectedShard result_;
 };
 

@@ -254,21 +254,26 @@ private:
                               "volumes do not share an instant",
                               get_restore_points_prefix(array_id_));
         }
+        const bool needs_earlier_point = selection_.max_time_ms && newest->time_ms > *selection_.max_time_ms;
         std::vector<ArraySummary> selected;
         for (const ArraySummary& copy : copies_) {
-            if (std::ranges::count(list_states_in(copy), newest->point_id, &StoredState::point_id) == 0) continue;
-            selected.emplace_back(copy).selected = {.catalog_state = *newest,
-                                                    .base_state = *newest,
-                                                    .follows_new_points = !selection_.timeline_id,
-                                                    .has_later_shards = is_outdated,
-                                                    .corrupt_keys = list_corrupt_manifests(head, *newest)};
+            const StateList own_manifests = filter_states(list_states_in(copy), is_manifest);
+            const StoredState* own_newest = find_newest_state(own_manifests);
+            if (own_newest == nullptr || (own_newest->point_id != newest->point_id && !needs_earlier_point)) continue;
+            // Another bucket has a later restore point, so only a replica can have the last one up to that time.
+            if (own_newest->point_id != newest->point_id && !copy.root_copies.empty()) continue;
+            SelectedState& result =
+                selected.emplace_back(copy).selected = {.catalog_state = *own_newest,
+                                                        .base_state = *own_newest,
+                                                        .follows_new_points = !selection_.timeline_id,
+                                                        .has_later_shards = is_outdated && !needs_earlier_point,
+                                                        .corrupt_keys = list_corrupt_manifests(head, *own_newest)};
             if (!selection_.skips_incomplete_points && !selection_.max_time_ms) continue;
-            SelectedState& result = selected.back().selected;
             result.follows_new_points = false;
-            result.corrupt_keys.clear();
-            for (const StoredState* state : filter_states(list_states_in(copy), is_manifest)) {
+            if (selection_.skips_incomplete_points) result.corrupt_keys.clear();
+            for (const StoredState* state : own_manifests) {
                 std::ranges::copy(state->earlier_keys, std::back_inserter(result.earlier_manifests));
-                if (state->get_version() == newest->get_version()) continue;
+                if (state == own_newest) continue;
                 result.earlier_manifests.push_back(
                     {array_id_, state->hold_id, *state->point_id, state->get_timeline_id()});
             }
@@ -334,6 +339,20 @@ Result<std::vector<ArraySummary>> select_state(std::span<const ArraySummary> cop
             copy.selected.later_catalogs = selector.list_later_catalogs(*state);
     }
     return selected;
+}
+
+void add_later_catalogs(ArraySummary& array, std::span<const ArraySummary> others) {
+    if (!array.has_selected_state()) return;
+    std::vector<ArraySummary> copies;
+    std::ranges::copy_if(others, std::back_inserter(copies), [&](const ArraySummary& other) {
+        return other.array_id == array.array_id && other.bucket != array.bucket;
+    });
+    if (copies.empty()) return;
+    const ArraySelection selection;
+    std::vector<Catalog>& catalogs = array.selected.later_catalogs;
+    std::ranges::move(StateSelector(copies, selection).list_later_catalogs(*array.selected.catalog_state),
+                      std::back_inserter(catalogs));
+    std::ranges::sort(catalogs, {}, &Catalog::version);
 }
 
 }  // namespace vdarray

@@ -147,7 +147,8 @@ def test_the_key_and_the_secret_rotate_under_load(make_cluster):
     replace_nodes(cluster)
     cluster.key_path.write_text(old_key)
     assert get_key_id(new_key) in get_restore_error(cluster)
-    run_restore(cluster, "--hold", "earlier")
+    assert get_key_id(new_key) in get_restore_error(cluster, "--hold", "earlier")
+    run_restore(cluster, "--hold", "earlier", "--accept-retired-key")
     cluster.key_path.write_text(new_key)
     run_restore(cluster, "--hold", "earlier")
     assert cluster.start().read_volume("cards", len(data)) == data

@@ -1,6 +1,6 @@
 """What `--hold NAME` selects if the bucket lacks the hold of an array."""
 
-from harness import CONTROLLERS
+from harness import CONTROLLERS, run_vdarray
 from recovery import (
     copy_bucket, get_restore_error, list_objects, replace_nodes, run_restore, start_filled_cluster, verify_bucket,
 )
@@ -27,3 +27,8 @@ def test_verification_reports_that_a_hold_without_roots_restores_nothing(cluster
         path.unlink()
     cluster.start().wait_for_status(lambda status: "--hold nightly" in str(status["problems"]), "the loss is reported")
     assert "can restore no volume" in cluster.get_cli_error("array", "verify", "--bucket-only", "--hold", hold_name)
+
+
+def test_verify_refuses_before_without_bucket_only():
+    result = run_vdarray("array", "verify", "--before", "2020-01-01T00:00:00Z", check=False)
+    assert result.returncode != 0 and "--before requires --bucket-only" in result.stderr

@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "common/mutation.h"
+#include "controller/data_path/shard_datasets.h"
 #include "log/restore_point_manifests.h"
 
 namespace vdarray {
@@ -10,6 +11,11 @@ namespace {
 constexpr Duration kManifestCheckInterval = 1s;
 
 MarkerOutcome make_outcome(bool is_done) { return is_done ? MarkerOutcome::kDone : MarkerOutcome::kFailed; }
+
+bool has_damaged_volume(const Root& root, const Catalog& catalog) {
+    const ShardDatasets datasets(root, catalog);
+    return std::ranges::any_of(datasets.list_damaged_datasets(catalog), &VolumeDataset::is_head);
+}
 
 }  // namespace
 
@@ -108,6 +114,7 @@ void ShardMarkers::record_capture(HoldId hold_id, RestorePointId id, CapturedChe
                    .lineage = root.lineage};
     marker.root->checkpoint.highest_data_key = root.checkpoint.highest_data_key;
     marker.root->checkpoint.retained_snapshots = root.checkpoint.retained_snapshots;
+    marker.root->checkpoint.retained_heads = root.checkpoint.retained_heads;
     marker.catalog.reset();
     marker.max_segment_id = get_max_segment_id(*marker.root);
     marker.captured.notify_all();
@@ -131,7 +138,8 @@ Task<> ShardMarkers::collect_checkpoint(HoldId hold_id, Marker& marker) const {
     } else {
         is_partial = co_await options_.holds.take_hold(hold_id, marker.id, *marker.root);
     }
-    marker.is_partial = is_partial.value_or(false);
+    marker.is_partial =
+        is_partial.value_or(false) || (hold_id != kNoHold && has_damaged_volume(*marker.root, *options_.catalog));
     marker.collection_outcome = make_outcome(is_partial.ok());
 }
 

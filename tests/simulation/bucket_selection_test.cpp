@@ -1,0 +1,302 @@
+// A restore, a verification and an export select the same state among all buckets, or all refuse.
+#include "catalog/snapshot_edits.h"
+#include "catalog/volume_deletion.h"
+#include "simulation/backup_fixture.h"
+
+namespace vdarray {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class BucketSelectionTest : public BackupTest {
+public:
+    // A failed restore leaves the drives blank, and this discards a successful one.
+    Result<RestoredArray> restore_temporarily(const ArraySelection& selection) {
+        const SimulatedBucket::Objects objects = bucket.objects;
+        const ArrayId source_id = array_id;
+        Result<RestoredArray> restored = try_to_restore({selection});
+        start_blank_drives();
+        bucket.objects = objects;
+        array_id = source_id;
+        return restored;
+    }
+
+    void expect_sequence(const ArraySelection& selection, Sequence expected_sequence) {
+        const Result<RestorePoint> point = inspect_bucket(selection);
+        ASSERT_EQ(point.status(), Status());
+        EXPECT_EQ(point->shards[0].root.checkpoint.flushed_sequence, expected_sequence);
+        EXPECT_THAT(point->list_volume_names(&InspectedVolume::is_unreadable), IsEmpty());
+        const Result<ExportReport> report = try_to_export({"blank", selection});
+        ASSERT_EQ(report.status(), Status());
+        EXPECT_EQ(report->time_ms, point->instant_ms);
+        const Result<RestoredArray> restored = restore_temporarily(selection);
+        ASSERT_EQ(restored.status(), Status());
+        EXPECT_EQ(restored->source.instant_ms, point->instant_ms);
+    }
+
+    void expect_refusal(const ArraySelection& selection, const std::string& expected_text) {
+        EXPECT_THAT(inspect_bucket(selection).status().ToString(), HasSubstr(expected_text));
+        EXPECT_THAT(try_to_export({"blank", selection}).status().ToString(), HasSubstr(expected_text));
+        EXPECT_THAT(restore_temporarily(selection).status().ToString(), HasSubstr(expected_text));
+    }
+
+    // Returns a time between the restore points of sequences 2 and 3. A hold has sequence 1.
+    uint64_t write_history() {
+        write_volume("v0");
+        create_hold();
+        copy_to_replica();
+        write_volume("v0");
+        copy_to_replica();
+        const uint64_t time_ms = get_time_ms();
+        write_volume("v0");
+        copy_to_replica();
+        replace_nodes();
+        return time_ms;
+    }
+
+    void start_restored_array() {
+        ASSERT_EQ(try_to_restore().status(), Status());
+        run_controllers();
+        context.wait_for(60s);
+        ASSERT_THAT(array.get_catalog()->restore.needed_source_ids, IsEmpty());
+    }
+};
+
+TEST_F(BucketSelectionTest, BeforeSelectsTheReplicasPointAndNeverAnOlderHold) {
+    const uint64_t time_ms = write_history();
+    expect_sequence({.max_time_ms = time_ms}, 2);
+    expect_sequence({.max_time_ms = get_time_ms()}, 3);
+    expect_sequence({.hold_name = "nightly"}, 1);
+    expect_refusal({.max_time_ms = 1}, "the oldest restore point");
+    expect_refusal({.bucket = "object_store", .max_time_ms = time_ms}, "only a replica keeps earlier ones");
+    context.replica_bucket.faults.is_unreachable = true;
+    expect_refusal({.max_time_ms = time_ms}, "cannot list the bucket of [replica]");
+    expect_sequence({}, 3);
+    context.client.replica_object_store = nullptr;
+    expect_refusal({.max_time_ms = time_ms}, "only a replica keeps earlier ones");
+}
+
+TEST_F(BucketSelectionTest, BeforeDoesNotSkipACorruptManifest) {
+    const uint64_t time_ms = write_history();
+    auto manifest = context.replica_bucket.objects.lower_bound(get_restore_points_prefix(array_id));
+    std::next(manifest)->second = Buffer::allocate_zeroed(100);
+    EXPECT_THAT(inspect_bucket({.max_time_ms = time_ms}).value().omission.ToString(), HasSubstr("is corrupt"));
+    EXPECT_THAT(restore_temporarily({.max_time_ms = time_ms}).status().ToString(), HasSubstr("is corrupt"));
+}
+
+TEST_F(BucketSelectionTest, NewestCompleteDoesNotPreferAHoldToTheReplica) {
+    write_volume("v0");
+    create_hold();
+    const SimulatedBucket::Objects held_objects = bucket.objects;
+    write_volume("v0");
+    copy_to_replica();
+    replace_nodes();
+    std::erase_if(bucket.objects, [&](const auto& object) {
+        return parse_object_key(object.first) && !held_objects.contains(object.first);
+    });
+    expect_refusal({.skips_incomplete_points = true}, "add --bucket replica");
+    expect_sequence({.bucket = "replica", .skips_incomplete_points = true}, 2);
+}
+
+TEST_F(BucketSelectionTest, ReplicaIsPreferredToAnOlderCopyOfTheBucket) {
+    write_volume("v0");
+    source_bucket.objects = copy_bucket_under_hold();
+    write_volume("v0");
+    copy_to_replica();
+    replace_nodes();
+    bucket.objects.clear();
+    context.client.source_object_store = source_client.get();
+    expect_sequence({}, 2);
+    context.replica_bucket.faults.is_unreachable = true;
+    expect_refusal({}, "--bucket restore_source ignores it");
+    expect_sequence({.bucket = "restore_source"}, 1);
+}
+
+TEST_F(BucketSelectionTest, ObsoleteSourceDoesNotHideTheReplicaOfItsSuccessor) {
+    write_volume("v0");
+    replace_nodes();
+    source_bucket.objects = bucket.objects;
+    const ArrayId source_id = array_id;
+    start_restored_array();
+    delete_objects(get_array_prefix(source_id));
+    write_volume("v0");
+    copy_to_replica();
+    replace_nodes();
+    bucket.objects.clear();
+    context.client.source_object_store = source_client.get();
+    EXPECT_THAT(restore_temporarily({}).status().ToString(), HasSubstr("choose one with --array-id"));
+    EXPECT_THAT(try_to_export({"blank"}).status().ToString(), HasSubstr("choose one with --array-id"));
+    expect_sequence({.array_id = array_id}, 2);
+}
+
+TEST_F(BucketSelectionTest, StripsOfASourceAreFoundInTheReplica) {
+    write_volume("v0");
+    copy_to_replica();
+    replace_nodes();
+    bucket.objects.clear();
+    ASSERT_EQ(try_to_restore().status(), Status());
+    start_blank_drives();
+    expect_sequence({.array_id = array_id, .bucket = "object_store"}, 1);
+    // That array has never served, so a repetition on blank drives selects its source.
+    EXPECT_EQ(try_to_restore().value().source.bucket, "replica");
+}
+
+TEST_F(BucketSelectionTest, SourceInTheReplicaDoesNotCompeteWithItsSuccessor) {
+    write_volume("v0");
+    copy_to_replica();
+    replace_nodes();
+    const ArrayId source_id = array_id;
+    start_restored_array();
+    delete_objects(get_array_prefix(source_id));
+    write_volume("v0");
+    replace_nodes();
+    expect_sequence({}, 2);
+}
+
+TEST_F(BucketSelectionTest, ReplicaOfARestoredArrayNeedsNoOtherBucket) {
+    write_volume("v0");
+    replace_nodes();
+    const ArrayId source_id = array_id;
+    start_restored_array();
+    delete_objects(get_array_prefix(source_id));
+    copy_to_replica();
+    replace_nodes();
+    bucket.faults.is_unreachable = true;
+    EXPECT_EQ(inspect_bucket({.bucket = "replica"}).value().count_missing_strips(), 0);
+    EXPECT_EQ(try_to_export({"blank", {.bucket = "replica"}}).status(), Status());
+}
+
+TEST_F(BucketSelectionTest, MissingDataOfARecoverableVolumeIsNamed) {
+    write_volume("v0");
+    update_catalog([&](Catalog& catalog) {
+        for (const char* name : {"v0", "blank"}) delete_volume(catalog, catalog.find_volume(name)->id, get_time_ms());
+        return Status();
+    });
+    replace_nodes();
+    EXPECT_THAT(inspect_bucket().value().list_volumes(), IsEmpty());
+    delete_objects(get_strips_prefix(array_id));
+    EXPECT_THAT(inspect_bucket().value().list_volume_names(&InspectedVolume::is_unreadable),
+                ElementsAre("v0 (deleted)", "blank (deleted)"));
+    EXPECT_THAT(try_to_restore().status().ToString(), HasSubstr("v0 (deleted)"));
+}
+
+TEST_F(BucketSelectionTest, VolumeThatItsShardHasFreedCountsAsMissingData) {
+    update_catalog([&](Catalog& catalog) {
+        return request_snapshot(catalog, "origin", {catalog.find_volume("blank")->id}, get_time_ms());
+    });
+    context.wait_for(10s);
+    update_catalog([](Catalog& catalog) { return clone_snapshot(catalog, "blank@origin", "clone"); });
+    write_volume("clone");
+    context.wait_for(10s);
+    const CatalogSnapshot earlier = array.get_catalog();
+    update_catalog([](Catalog& catalog) {
+        purge_volume(catalog, catalog.find_volume("clone")->id);
+        return Status();
+    });
+    context.wait_for(10s);
+    write_volume("v0");
+    context.wait_for(10s);
+    // As a forced takeover that accepts the earlier catalog.
+    update_catalog([&](Catalog& catalog) {
+        catalog.volumes = earlier->volumes;
+        catalog.branches = earlier->branches;
+        return Status();
+    });
+    array.crash_all(CrashMode::kKill);
+    for (SimulatedDrive& drive : array.drives) drive.start();
+    run_controllers();
+    write_volume("v0");
+    create_hold();
+    EXPECT_EQ(array.get_catalog()->holds.begin()->second.state, HoldState::kPartial);
+    replace_nodes();
+    for (const ArraySelection& selection : {ArraySelection(), {.hold_name = "nightly"}, {.uses_newest_shards = true}}) {
+        EXPECT_THAT(inspect_bucket(selection).value().list_volume_names(&InspectedVolume::is_unreadable),
+                    ElementsAre("clone"));
+        EXPECT_THAT(try_to_export({"clone", selection}).status().ToString(), HasSubstr("has damaged volume clone"));
+        EXPECT_THAT(try_to_restore({selection}).status().ToString(), HasSubstr("lacks data of these volumes: clone"));
+    }
+    ASSERT_EQ(try_to_restore({.accepts_data_loss = true}).status(), Status());
+    run_controllers();
+    write_volume("v0");
+    context.wait_for(10s);
+    EXPECT_THAT(inspect_bucket({array_id}).value().list_volume_names(&InspectedVolume::is_unreadable),
+                ElementsAre("clone"));
+}
+
+// The tests tell the volumes of one name apart by their sizes.
+class ExportNameTest : public BackupTest {
+public:
+    VolumeId replace_volume(uint64_t size_bytes) {
+        VolumeId deleted_id = 0;
+        update_catalog([&](Catalog& catalog) {
+            deleted_id = catalog.find_volume("blank")->id;
+            delete_volume(catalog, deleted_id, get_time_ms());
+            return size_bytes == 0 ? Status() : create_volumes(catalog, {"blank"}, size_bytes, "group");
+        });
+        return deleted_id;
+    }
+
+    void create_snapshot() {
+        update_catalog([&](Catalog& catalog) {
+            return request_snapshot(catalog, "daily", {catalog.find_volume("blank")->id}, get_time_ms());
+        });
+        ASSERT_TRUE(
+            context.wait_until([&] { return array.get_catalog()->find_snapshot("blank@daily").has_value(); }, 1min));
+    }
+};
+
+TEST_F(ExportNameTest, IdSelectsADeletedVolumeWhoseNameIsReused) {
+    create_snapshot();
+    const VolumeId first_id = replace_volume(2 * kMiB);
+    context.wait_for(10s);
+    EXPECT_EQ(try_to_export({"blank"}).value().size_bytes, 2 * kMiB);
+    EXPECT_THAT(try_to_export({"blank@daily"}).status().ToString(), HasSubstr(fmt::format("--id {} ", first_id)));
+    const ExportReport report = try_to_export({.name = "blank@daily", .volume_id = first_id}).value();
+    EXPECT_EQ(report.size_bytes, kMiB);
+    EXPECT_TRUE(report.is_deleted);
+
+    const VolumeId second_id = replace_volume(0);
+    context.wait_for(10s);
+    EXPECT_THAT(try_to_export({"blank"}).status().ToString(), HasSubstr("2 deleted volumes"));
+    EXPECT_EQ(try_to_export({.name = "blank", .volume_id = second_id}).value().size_bytes, 2 * kMiB);
+    EXPECT_THAT(try_to_export({.name = "v0", .volume_id = second_id}).status().ToString(), HasSubstr("has no volume"));
+}
+
+TEST_F(ExportNameTest, ReusedSnapshotNameNeverGivesThePreviousSnapshot) {
+    create_snapshot();
+    context.wait_for(10s);
+    const uint64_t time_ms = get_time_ms();
+    bucket.faults.denials.push_back(
+        {.operation = ObjectOperation::kPut, .prefix = get_restore_points_prefix(array_id)});
+    replace_volume(2 * kMiB);
+    create_snapshot();
+    context.wait_for(1s);
+    EXPECT_THAT(try_to_export({"blank@daily"}).status().ToString(), HasSubstr("after the newest restore point"));
+    EXPECT_EQ(try_to_export({"blank@daily", {.max_time_ms = time_ms}}).value().size_bytes, kMiB);
+    bucket.faults.denials.clear();
+    EXPECT_EQ(try_to_export({"blank@daily"}).value().size_bytes, 2 * kMiB);
+}
+
+TEST_F(ExportNameTest, ExportRightAfterTheReuseOfASnapshotNameWaitsForThatSnapshot) {
+    create_snapshot();
+    context.wait_for(10s);
+    // The copy of the catalog is late, but not by more than a slow upload takes.
+    bucket.faults.denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_array_prefix(array_id)});
+    Timer timer(context.client.executor);
+    timer.start(500ms, [this] { bucket.faults.denials.clear(); });
+    replace_volume(2 * kMiB);
+    create_snapshot();
+    EXPECT_EQ(try_to_export({"blank@daily"}).value().size_bytes, 2 * kMiB);
+}
+
+TEST_F(ExportNameTest, SnapshotNameCanBeReusedInABucketOutage) {
+    create_snapshot();
+    bucket.faults.is_unreachable = true;
+    replace_volume(2 * kMiB);
+    create_snapshot();
+}
+
+}  // namespace
+}  // namespace vdarray

@@ -1,0 +1,164 @@
+// What was revoked or retired after a restore point stays so, and what is current works.
+#include "catalog/nbd_sessions.h"
+#include "encryption/data_keys.h"
+#include "encryption/key_file.h"
+#include "simulation/backup_fixture.h"
+
+namespace vdarray {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Key;
+
+class RestoredCredentialsTest : public BackupTest {
+public:
+    RestoredCredentialsTest() {
+        for (SimulatedController& controller : array.controllers) controller.own_config = config;
+        add_granted_host("db", "10.1.0.1");
+        add_granted_host("web", "10.1.0.2");
+        write_volume("v0");
+        create_hold();
+    }
+
+    void add_granted_host(const std::string& name, const std::string& address) {
+        update_catalog([&](Catalog& catalog) {
+            RETURN_IF_ERROR(add_host(catalog, name, "", {address}));
+            return set_grants(catalog, name, {"v0"}, /*is_granted=*/true);
+        });
+        replace_secret(name, 1);
+    }
+
+    void replace_secret(const std::string& name, HostSecretId id) {
+        update_catalog([&](Catalog& catalog) {
+            catalog.hosts.at(name).secrets = {{id, {.data_key = catalog.encryption.data_key_count}}};
+            return Status();
+        });
+    }
+
+    void remove_host(const std::string& name) {
+        update_catalog([&](Catalog& catalog) {
+            catalog.hosts.erase(name);
+            return Status();
+        });
+    }
+
+    KeyId rotate_key() {
+        KeyList& keys = config.encryption.keys;
+        keys.push_back({static_cast<uint8_t>(keys.size() + 1)});
+        for (SimulatedController& controller : array.controllers) controller.own_config->encryption.keys = keys;
+        context.wait_for(5s);
+        const auto request_rotation = [](ControllerNode& node) { return node.rotate_key(/*is_forced=*/false); };
+        EXPECT_EQ(context.try_run_task(array.controllers[0].call(request_rotation, 1min), 1min).value(), Status());
+        return compute_key_id(keys.back());
+    }
+
+    RestoredArray restore_hold() {
+        replace_nodes();
+        return try_to_restore({{.array_id = first_id, .hold_name = "nightly"}}).value();
+    }
+
+    const ArrayId first_id = array_id;
+};
+
+TEST_F(RestoredCredentialsTest, RemovedHostsGetNoGrantsAlsoIfTheirNameIsReused) {
+    remove_host("db");
+    remove_host("web");
+    update_catalog([](Catalog& catalog) { return add_host(catalog, "web", "", {"10.1.0.2"}); });
+    const RestoredArray restored = restore_hold();
+    EXPECT_THAT(restored.host_changes.removed_names, ElementsAre("db", "web"));
+    EXPECT_THAT(restored.catalog.hosts, ElementsAre(Key("web")));
+    EXPECT_THAT(restored.catalog.hosts.at("web").granted_volumes, IsEmpty());
+    run_controllers();
+}
+
+TEST_F(RestoredCredentialsTest, RevocationsOfTheFirstBucketApplyToARestoreFromTheReplica) {
+    copy_to_replica();
+    remove_host("db");
+    const KeyId key_id = rotate_key();
+    replace_nodes();
+    const Catalog catalog = try_to_restore({{.bucket = "replica"}}).value().catalog;
+    EXPECT_THAT(catalog.hosts, ElementsAre(Key("web")));
+    EXPECT_EQ(catalog.encryption.key_id, key_id);
+}
+
+TEST_F(RestoredCredentialsTest, CurrentKeyAndItsSecretsAreKeptAlthoughTheFileHasTheRetiredKey) {
+    const KeyId key_id = rotate_key();
+    replace_secret("db", 2);
+    const KeyList data_keys = unwrap_data_keys(array.get_catalog()->encryption, config.encryption.keys).value();
+    const RestoredArray restored = restore_hold();
+    EXPECT_EQ(restored.catalog.encryption.key_id, key_id);
+    EXPECT_EQ(restored.catalog.encryption.active_data_key, 2);
+    EXPECT_EQ(unwrap_data_keys(restored.catalog.encryption, config.encryption.keys).value(), data_keys);
+    EXPECT_THAT(restored.catalog.hosts.at("db").secrets, ElementsAre(Key(2)));
+    EXPECT_THAT(restored.host_changes.locked_out_names, IsEmpty());
+}
+
+TEST_F(RestoredCredentialsTest, RetiredKeyAloneNeedsAnOption) {
+    rotate_key();
+    replace_secret("db", 2);
+    replace_nodes();
+    config.encryption.keys.pop_back();
+    EXPECT_EQ(inspect_bucket({.hold_name = "nightly"}).status(), Status());
+    EXPECT_THAT(try_to_restore({{.hold_name = "nightly"}}).status().ToString(), HasSubstr("--accept-retired-key"));
+    const Result<RestoredArray> restored =
+        try_to_restore({.source = {.hold_name = "nightly"}, .accepts_retired_key = true});
+    EXPECT_THAT(restored.value().host_changes.locked_out_names, ElementsAre("db"));
+}
+
+TEST_F(RestoredCredentialsTest, SecondRestoreKeepsTheRevocationsOfTheFirstAndTheLaterHosts) {
+    add_granted_host("later", "10.1.0.3");
+    EXPECT_THAT(restore_hold().catalog.hosts.at("later").granted_volumes, IsEmpty());
+    run_controllers();
+    const ArrayId second_id = array_id;
+    const KeyId key_id = rotate_key();
+    replace_secret("db", 2);
+    remove_host("web");
+    // Each of these restores replaces the array of the one before it.
+    for (const ArraySelection& selection : {ArraySelection{first_id}, {first_id, "nightly"}, {second_id}, {first_id}}) {
+        replace_nodes();
+        const Catalog catalog = try_to_restore({selection}).value().catalog;
+        EXPECT_THAT(catalog.hosts, ElementsAre(Key("db"), Key("later")));
+        EXPECT_THAT(catalog.hosts.at("db").secrets, ElementsAre(Key(2)));
+        EXPECT_EQ(catalog.hosts.at("db").granted_volumes.size(), 1);
+        EXPECT_EQ(catalog.hosts.at("later").granted_volumes.size(),
+                  selection.array_id == first_id && selection.hold_name.empty());
+        EXPECT_EQ(catalog.encryption.key_id, key_id);
+        run_controllers();
+    }
+}
+
+TEST_F(RestoredCredentialsTest, SourceThatHasRunAfterItsReplacementNeedsAChoice) {
+    context.wait_for(10s);
+    const SimulatedBucket::Objects earlier_objects = bucket.objects;
+    remove_host("db");
+    replace_nodes();
+    const SimulatedBucket::Objects later_objects = std::exchange(bucket.objects, earlier_objects);
+    ASSERT_EQ(try_to_restore().status(), Status());
+    run_controllers();
+    replace_nodes();
+    bucket.objects.insert(later_objects.begin(), later_objects.end());
+    EXPECT_THAT(try_to_restore({{first_id}}).status().ToString(), HasSubstr("--credentials-from"));
+    const Result<RestoredArray> restored = try_to_restore({.source = {first_id}, .credentials_array_id = first_id});
+    EXPECT_THAT(restored.value().catalog.hosts, ElementsAre(Key("web")));
+}
+
+TEST_F(RestoredCredentialsTest, SurvivingNbdClientCannotReconnectToAReplacement) {
+    const auto make_session = [](const Catalog& catalog, const std::string& host_name) {
+        return NbdSession{catalog.hosts.at(host_name).addresses[0], host_name, catalog.find_volume("v0")->id,
+                          catalog.version};
+    };
+    update_catalog([&](Catalog& catalog) {
+        add_session_connection(catalog, "v0", make_session(catalog, "db"), 0, Epoch{});
+        return Status();
+    });
+    const Catalog catalog = restore_hold().catalog;
+    EXPECT_THAT(check_no_outdated_session(catalog, "v0", make_session(catalog, "db")).ToString(),
+                HasSubstr("host clear-sessions db"));
+    EXPECT_EQ(check_no_outdated_session(catalog, "v0", make_session(catalog, "web")), Status());
+    EXPECT_FALSE(is_session_outdated(catalog, "v0", make_session(catalog, "web")));
+}
+
+}  // namespace
+}  // namespace vdarray
