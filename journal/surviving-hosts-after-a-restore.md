@@ -5,4 +5,4 @@
 - **Fix.** Each grant begins anew, and the sessions are those of the newest catalog. An NBD host that had not disconnected is refused until
   `host clear-sessions`.
 - **Test.** `RestoredCredentialsTest.SurvivingNbdClientCannotReconnectToAReplacement`.
-- **Limit.** A session that no copy of the catalog has is not refused.
+- **Limit.** A session that no copy of the catalog has is not refused. Nor is a loopback client, which has no grant.

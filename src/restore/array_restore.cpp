@@ -152,7 +152,12 @@ Result<Lineage> make_lineage(const RestorePoint& point, const ArrayFormatter& fo
 
 // A host that has survived has later data in its cache. Its NBD sessions become outdated, so that it cannot reconnect.
 void renew_grants(Catalog& catalog, const Catalog& current) {
-    catalog.nbd_sessions = current.nbd_sessions;
+    // A loopback client has no grant, and ran on a controller of the source.
+    const auto has_grant = [](const NbdSession& session) { return !session.host_name.empty(); };
+    for (auto& [key, sessions] : catalog.nbd_sessions) std::erase_if(sessions, has_grant);
+    for (const auto& [key, sessions] : current.nbd_sessions)
+        std::ranges::copy_if(sessions, std::back_inserter(catalog.nbd_sessions[key]), has_grant);
+    std::erase_if(catalog.nbd_sessions, [](const auto& entry) { return entry.second.empty(); });
     for (auto& [name, host] : catalog.hosts) {
         const std::set<VolumeId> ids(host.granted_volumes.begin(), host.granted_volumes.end());
         revoke_volumes(catalog, host, [](VolumeId) { return true; });

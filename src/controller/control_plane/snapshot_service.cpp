@@ -8,6 +8,7 @@
 #include "catalog/event_log_edits.h"
 #include "catalog/snapshot_edits.h"
 #include "catalog/snapshot_schedules.h"
+#include "controller/control_plane/snapshot_name_reuse.h"
 
 namespace vdarray {
 namespace {
@@ -74,6 +75,7 @@ public:
           catalog_(catalog),
           workers_(workers),
           collector_(collector),
+          name_reuse_(executor, catalog),
           first_unused_generation_(catalog.get_snapshot()->branches.next_generation) {}
 
     Task<> run_rounds() {
@@ -98,6 +100,7 @@ private:
     using RequestKey = std::tuple<std::string, VolumeId, uint64_t>;
     struct Progress {
         Instant deadline;
+        SnapshotNameReuse::CopyWait copy_wait;
         int failure_count = 0;
         Status last_error;
     };
@@ -113,7 +116,9 @@ private:
             if (!snapshot.is_pending()) continue;
             snapshots[snapshot.generation] = &snapshot;
             progress_.insert(previous.extract(make_key(snapshot)));
-            progress_.emplace(make_key(snapshot), Progress{executor_.get_time() + kSnapshotTimeout});
+            if (progress_.contains(make_key(snapshot))) continue;
+            progress_[make_key(snapshot)] = {executor_.get_time() + kSnapshotTimeout,
+                                             name_reuse_.record_request(snapshot)};
         }
         return snapshots;
     }
@@ -133,7 +138,7 @@ private:
             co_return std::nullopt;
         }
         if (snapshot.generation < first_unused_generation_) co_return BarrierResult{BarrierOutcome::kRetry};
-        if (has_round_failed_) co_return std::nullopt;
+        if (has_round_failed_ || !name_reuse_.is_wait_over(progress.copy_wait)) co_return std::nullopt;
         // After its marker, an owner that lacks the rollback would admit writes that neither branch keeps.
         if (snapshot.state == SnapshotState::kPendingUndo) {
             Task<> enforcement = workers_.enforce_catalog({shards.begin(), shards.end()}, catalog.version);
@@ -179,6 +184,7 @@ private:
     CatalogService& catalog_;
     const WorkerPool& workers_;
     const StatusCollector& collector_;
+    SnapshotNameReuse name_reuse_;
     Generation first_unused_generation_;  // An earlier leader may have used any that it allocated.
     std::map<RequestKey, Progress> progress_;
     bool has_round_failed_ =
