@@ -53,7 +53,8 @@ Task<Result<std::vector<RestorePoint>>> inspect_arrays(Runtime runtime, const Co
                                                        bool reads_data) {
     const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, selection);
     CO_RETURN_IF_ERROR(arrays.status());
-    const InspectionOptions options{.finds_degraded_volumes = true, .reads_data = reads_data};
+    const InspectionOptions options{
+        .ignores_unneeded_sources = true, .finds_degraded_volumes = true, .reads_data = reads_data};
     std::vector<RestorePoint> points;
     for (const ArraySummary& array : *arrays) {
         // With the production bucket in [object_store], an empty backup must not pass.

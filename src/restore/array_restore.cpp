@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/catalog_size.h"
 #include "catalog/grant_edits.h"
 #include "common/mutation.h"
 #include "controller/control_plane/array_format.h"
@@ -165,6 +166,17 @@ void renew_grants(Catalog& catalog, const Catalog& current) {
     }
 }
 
+// The events after the restore point include whatever made the restore necessary. `catalog` has the source's array id.
+void adopt_event_log(Catalog& catalog, const EventLog& newest) {
+    EventLog earlier = std::exchange(catalog.event_log, newest);
+    if (encode_catalog(catalog).size() > kMaxGrowingCatalogSize) {
+        const bool has_later_batches = newest.archived_batch_count > earlier.archived_batch_count;
+        catalog.event_log = has_later_batches ? EventLog{newest.archived_batch_count} : std::move(earlier);
+    }
+    if (catalog.event_log.archived_batch_count > 0) catalog.event_log.source_id = catalog.array_id;
+    catalog.event_log.states.clear();
+}
+
 Catalog make_catalog(const Config& config, const RestorePoint& point, const CurrentCatalog& current, bool is_drill) {
     const Catalog& source = point.catalog;
     const std::set<ArrayId> source_ids = point.list_array_ids();
@@ -195,8 +207,7 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, const Curr
     if (!is_drill && catalog.feature_version >= kSecondFeatureVersion)
         catalog.restore.superseded_versions = current.superseded_versions;
     catalog.holds.clear();
-    if (source.event_log.archived_batch_count > 0) catalog.event_log.source_id = source.array_id;
-    catalog.event_log.states.clear();
+    adopt_event_log(catalog, current.source_event_log);
     catalog.bucket_locations.fill(get_bucket_location(config));
     // The logs are empty, so they start where those of a new array do.
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "catalog/catalog_edits.h"
+#include "catalog/catalog_size.h"
 #include "encryption/data_keys.h"
 #include "encryption/key_file.h"
 
@@ -71,7 +72,9 @@ HostChanges adopt_current_hosts(RestorePoint& point, const Catalog& current, con
     const auto shared_key_count = std::ranges::mismatch(point.data_keys, current_keys).in1 - point.data_keys.begin();
     const auto lacks_data_key = [&](const HostSecret& secret) { return secret.data_key > shared_key_count; };
     // A later host is added without grants, so that a host that the restored array lacks has always been removed.
+    std::vector<std::string> later_names;
     for (const auto& [name, current_host] : current.hosts) {
+        if (!catalog.hosts.contains(name)) later_names.push_back(name);
         const Host later_host{.allows_multi_conn = current_host.allows_multi_conn, .labels = current_host.labels};
         Host& host = catalog.hosts.try_emplace(name, later_host).first->second;
         host.nqn = current_host.nqn;
@@ -79,6 +82,9 @@ HostChanges adopt_current_hosts(RestorePoint& point, const Catalog& current, con
         host.secrets = current_host.secrets;
         if (!host.secrets.empty() && std::ranges::all_of(std::views::values(host.secrets), lacks_data_key))
             changes.locked_out_names.push_back(name);
+    }
+    if (!later_names.empty() && !check_provisioned_size(catalog).ok()) {
+        for (const std::string& name : later_names) catalog.hosts.erase(name);
     }
     return changes;
 }

@@ -51,7 +51,10 @@ Result<CurrentCatalog> select_current_catalog(const ArraySummary& source, const 
             candidates.push_back(catalog);
     }
     if (candidates.empty()) candidates.push_back(newest.at(restored.array_id));
-    if (array_id && newest.contains(*array_id)) return CurrentCatalog{*newest.at(*array_id), std::move(versions)};
+    const auto make_result = [&](const Catalog& catalog) {
+        return CurrentCatalog{catalog, versions, newest.at(restored.array_id)->event_log};
+    };
+    if (array_id && newest.contains(*array_id)) return make_result(*newest.at(*array_id));
     if (array_id) {
         return make_error(StatusCode::kNotFound,
                           "array {:016x} is neither the source nor a replacement of it that has served; use:{}",
@@ -61,7 +64,7 @@ Result<CurrentCatalog> select_current_catalog(const ArraySummary& source, const 
     const auto has_same_credentials = [expected = encode_credentials(*selected)](const Catalog* catalog) {
         return encode_credentials(*catalog) == expected;
     };
-    if (std::ranges::all_of(candidates, has_same_credentials)) return CurrentCatalog{*selected, std::move(versions)};
+    if (std::ranges::all_of(candidates, has_same_credentials)) return make_result(*selected);
     return make_error(StatusCode::kFailedPrecondition,
                       "array {:016x} was restored before, and these arrays differ in their hosts, secrets, tokens or "
                       "key; choose the one that was last in production:{}",

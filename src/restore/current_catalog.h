@@ -9,6 +9,7 @@ namespace vdarray {
 struct CurrentCatalog {
     Catalog catalog;
     std::map<ArrayId, uint64_t> superseded_versions;  // See RestoreRecord.
+    EventLog source_event_log;  // The newest of the source itself, whose prefix the new array reads.
 };
 
 // `restored` is the catalog of the restore point of `source`. Fails without `array_id` if several arrays can have been

@@ -197,7 +197,12 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         point->bucket = array.bucket;
         CO_RETURN_IF_ERROR(load_data_keys(*point, array, config.encryption.keys));
         SegmentDamage damage;
-        auto shards = co_await inspect_shards({runtime, bucket, selected, options, *point, verified_segments, damage});
+        // A replica and a hold have every strip under the array's own id.
+        const bool needs_sources = !array.is_replica() && !point->catalog.restore.needed_source_ids.empty();
+        const bool uses_sources =
+            options.uses_both_buckets || (!selected.hold && (needs_sources || !options.ignores_unneeded_sources));
+        auto shards = co_await inspect_shards(
+            {runtime, bucket, selected, options, *point, verified_segments, damage, uses_sources});
         CO_RETURN_IF_ERROR(shards.status());
         point->shards = *std::move(shards);
         if (!point->instant_ms) reconcile_with_catalog(*point);

@@ -58,10 +58,11 @@ struct RestorePoint {
 };
 
 struct InspectionOptions {
-    bool uses_both_buckets = false;       // For the array's own strips, as for those of its ancestors.
-    bool finds_degraded_volumes = false;  // Reads the block map of each shard that lacks any strip.
-    bool reads_data = false;              // Verifies the checksum of every strip, besides its existence and size.
-    bool extends_volumes = false;         // See InspectedShard::extended_sizes.
+    bool uses_both_buckets = false;         // For the array's own strips, as for those of its ancestors.
+    bool ignores_unneeded_sources = false;  // The restore point must be whole without them.
+    bool finds_degraded_volumes = false;    // Reads the block map of each shard that lacks any strip.
+    bool reads_data = false;                // Verifies the checksum of every strip, besides its existence and size.
+    bool extends_volumes = false;           // See InspectedShard::extended_sizes.
     std::string volume_name;  // If not empty, only the roots are read of the shards without a volume of this name.
 };
 

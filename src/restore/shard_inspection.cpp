@@ -67,8 +67,7 @@ public:
 private:
     // Where the restored array's nodes would look for a strip besides the selected bucket. The replica is last.
     std::vector<std::vector<StripLocation>> list_other_locations() const {
-        // A whole hold needs no source.
-        if (context_.selected.hold && !context_.options.uses_both_buckets) return {};
+        if (!context_.uses_sources) return {};
         std::vector<ArrayId> array_ids(address_.lineage.source_ids.rbegin(), address_.lineage.source_ids.rend());
         std::erase(array_ids, 0);
         std::vector<StripLocation> replica_locations;

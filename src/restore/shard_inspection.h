@@ -17,6 +17,7 @@ struct InspectionContext {
     // Those whose strips have all been read and are valid, also for an earlier manifest.
     std::set<std::pair<ShardId, SegmentId>>& verified_segments;
     SegmentDamage& damage;
+    bool uses_sources = false;  // For the strips that the array's own prefix lacks.
 };
 
 Task<Result<InspectedShard>> inspect_shard(const InspectionContext& context, ShardId shard);

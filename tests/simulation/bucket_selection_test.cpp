@@ -168,6 +168,34 @@ TEST_F(BucketSelectionTest, ReplicaOfARestoredArrayNeedsNoOtherBucket) {
     EXPECT_EQ(try_to_export({"blank", {.bucket = "replica"}}).status(), Status());
 }
 
+TEST_F(BucketSelectionTest, VerificationCountsNoStripOfASourceThatCanBeDeleted) {
+    write_volume("v0");
+    replace_nodes();
+    ASSERT_EQ(try_to_restore().status(), Status());
+    // The new array has none of its strips yet. Its replica, and a catalog that has released the source, need them all.
+    for (auto& [key, object] : bucket.objects) {
+        const std::optional<RestorePointKey> point_key = parse_restore_point_key(key);
+        if (!point_key || point_key->array_id != array_id) continue;
+        context.replica_bucket.objects[key] = object;
+        RestorePointManifest manifest = decode_restore_point_manifest(*point_key, object).value();
+        Catalog catalog = decode_catalog(manifest.catalog_root.checkpoint.state).value();
+        catalog.restore.needed_source_ids.clear();
+        manifest.catalog_root.checkpoint.state = encode_catalog(catalog);
+        object = encode_restore_point_manifest(manifest);
+    }
+    context.client.replica_object_store = replica_client.get();
+    for (const char* table : {"replica", "object_store"}) {
+        const auto arrays = context.try_run_task(select_arrays(context.client, {array_id, "", table}), 1min).value();
+        const auto list_unreadable_volumes = [&](InspectionOptions options) {
+            auto inspection = inspect_restore_point(context.client, config, arrays.value().front(), std::move(options));
+            const RestorePoint point = context.try_run_task(std::move(inspection), 1min).value().value();
+            return point.list_volume_names(&InspectedVolume::is_unreadable);
+        };
+        EXPECT_THAT(list_unreadable_volumes({.ignores_unneeded_sources = true}), ElementsAre("v0", "blank"));
+        EXPECT_THAT(list_unreadable_volumes({}), IsEmpty());
+    }
+}
+
 TEST_F(BucketSelectionTest, MissingDataOfARecoverableVolumeIsNamed) {
     write_volume("v0");
     update_catalog([&](Catalog& catalog) {

@@ -144,6 +144,19 @@ TEST_F(RestoredCredentialsTest, SourceThatHasRunAfterItsReplacementNeedsAChoice)
     EXPECT_THAT(restored.value().catalog.hosts, ElementsAre(Key("web")));
 }
 
+TEST_F(RestoredCredentialsTest, AuditRecordsAfterTheRestorePointAreKept) {
+    update_catalog([&](Catalog& catalog) {
+        catalog.event_log.archived_batch_count += 3;
+        catalog.event_log.unsealed_events.push_back({.id = 1, .time_ms = get_time_ms(), .description = "purge"});
+        return Status();
+    });
+    const uint64_t batch_count = array.get_catalog()->event_log.archived_batch_count;
+    const EventLog log = restore_hold().catalog.event_log;
+    EXPECT_EQ(log.archived_batch_count, batch_count);
+    EXPECT_EQ(log.source_id, first_id);
+    EXPECT_THAT(log.unsealed_events, testing::Contains(testing::Field(&ArrayEvent::description, "purge")));
+}
+
 TEST_F(RestoredCredentialsTest, SurvivingNbdClientCannotReconnectToAReplacement) {
     const auto make_session = [](const Catalog& catalog, const std::string& host_name) {
         return NbdSession{catalog.hosts.at(host_name).addresses[0], host_name, catalog.find_volume("v0")->id,
