@@ -25,3 +25,5 @@ and an NBD connection ends, in two cases:
 whether the host sent it before the revocation or after that grant. Ending the association would tell them apart, but Linux then sends
 its outstanding commands again on the next one. The expected failure is
 `test_a_write_that_the_network_delays_past_a_revocation_and_the_next_grant_is_refused`.
+
+**Later fix.** [A namespace id per grant](namespace-id-per-grant.md).

@@ -44,8 +44,11 @@ def attach_volume(session: ArraySession, request: messages.Attachment) -> dict[s
     for other in hosts:  # A revoked host can write until its revocation is confirmed.
         if other is not host and volume["wwid"] in other.get("unconfirmed_revocations", []):
             session.send_request("POST", f"hosts/{other['name']}/revoke", {"wwids": [volume["wwid"]]})
-    session.send_request("POST", f"hosts/{host['name']}/grant", {"volumes": [name]})
-    return {"paths": json.dumps([parse_connect_command(command) for command in host["connect_commands"]])}
+    granted_host = session.send_request("POST", f"hosts/{host['name']}/grant", {"volumes": [name]})
+    context = {"paths": json.dumps([parse_connect_command(command) for command in host["connect_commands"]])}
+    if (namespace_id := granted_host.get("namespace_ids", {}).get(name, volume["id"])) != volume["id"]:
+        context["namespace_id"] = str(namespace_id)  # The node can still have the device of an earlier attachment.
+    return context
 
 
 def get_deleted_volume_labels(session: ArraySession, wwid: str) -> dict[str, str]:

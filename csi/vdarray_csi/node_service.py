@@ -71,7 +71,10 @@ class NodeService:
         require_fields(volume_id=request.volume_id, staging_target_path=request.staging_target_path,
                        publish_context=request.publish_context.get("paths"))
         check_capabilities([capability])
-        self._nvme_host.connect_paths(json.loads(request.publish_context["paths"]))
+        paths = json.loads(request.publish_context["paths"])
+        self._nvme_host.connect_paths(paths)
+        if namespace_id := request.publish_context.get("namespace_id"):
+            self._nvme_host.remove_earlier_device(request.volume_id, int(namespace_id), paths)
         device = self._nvme_host.wait_for_device(request.volume_id)
         if capability.HasField("mount"):
             with hold_device(device, request.volume_id):

@@ -18,6 +18,7 @@ from .errors import CsiError
 FABRICS_DEVICE = Path("/dev/nvme-fabrics")
 DEVICE_TIMEOUT_SECONDS = 30
 POLL_INTERVAL_SECONDS = 0.05
+RESCAN_POLL_INTERVAL_SECONDS = 0.5
 CONNECT_RETRY_INTERVAL_SECONDS = 2
 SECTOR_SIZE = 512
 LOGGER = logging.getLogger(__name__)
@@ -62,6 +63,20 @@ def hold_device(device: BlockDevice, wwid: str) -> Iterator[None]:
         yield
 
 
+def delete_reconnecting_paths(device: BlockDevice) -> None:
+    """Deletes those that keep `device`, unless no path is live, as other volumes would then fail."""
+    namespace_id = device.read_attribute("nsid")
+    controllers = {path.parent: path.read_text().strip()
+                   for path in Path("/sys/block", device.name, "device").glob("nvme*/state")}
+    if "live" not in controllers.values():
+        return
+    stale_controllers = [controller for controller, state in controllers.items() if state == "connecting" and any(
+        path.read_text().strip() == namespace_id for path in controller.glob("nvme*n*/nsid"))]
+    for controller in stale_controllers:
+        LOGGER.info("deleting the reconnecting path %s, which keeps the outdated %s", controller.name, device.path)
+        (controller / "delete_controller").write_text("1")
+
+
 def is_multipath_enabled() -> bool:
     directory = Path("/sys/module/nvme_core/parameters")
     if (directory / "multipath").exists():
@@ -81,7 +96,7 @@ def write_connect_options(options: dict[str, str]) -> None:
 
 
 class NvmeHost:
-    """All volumes of an array share its paths, so they are never disconnected."""
+    """All volumes of an array share its paths, so a live path is never disconnected."""
 
     def __init__(self, config_directory: Path) -> None:
         self.nqn = (config_directory / "hostnqn").read_text().strip()
@@ -104,6 +119,23 @@ class NvmeHost:
                 if address not in self._pending_paths:
                     threading.Thread(target=self._connect_path, args=[address], daemon=True).start()
                 self._pending_paths[address] = path
+
+    def remove_earlier_device(self, wwid: str, namespace_id: int, paths: list[dict[str, str]]) -> None:
+        """Returns once the volume has no device from before the grant of `namespace_id`. Later grants have higher ids.
+
+        The kernel adds the new device only after that. A live path drops the old one at its next scan.
+        """
+        deadline = time.monotonic() + DEVICE_TIMEOUT_SECONDS
+        while device := find_device(wwid):
+            with contextlib.suppress(OSError):  # The kernel can remove the device at any time.
+                if int(device.read_attribute("nsid")) >= namespace_id:
+                    return
+                delete_reconnecting_paths(device)
+            self.connect_paths(paths)
+            if time.monotonic() > deadline:
+                raise CsiError(StatusCode.UNAVAILABLE, f"{device.path} still belongs to an earlier attachment of "
+                               f"volume {wwid} after {DEVICE_TIMEOUT_SECONDS} s")
+            time.sleep(RESCAN_POLL_INTERVAL_SECONDS)
 
     def wait_for_device(self, wwid: str, minimum_bytes: int = 1) -> BlockDevice:
         deadline = time.monotonic() + DEVICE_TIMEOUT_SECONDS

@@ -11,6 +11,7 @@
 #include "admin/stall_estimate.h"
 #include "admin/traffic_report.h"
 #include "admin/upgrade.h"
+#include "catalog/namespace_ids.h"
 #include "common/units.h"
 #include "controller/pool_status.h"
 #include "controller/spare_plan.h"
@@ -291,8 +292,12 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
         if (std::ranges::binary_search(host.granted_volumes, deleted.volume.id))
             deleted_names.push_back(deleted.volume.name);
     }
+    std::map<std::string, NamespaceId> namespace_ids;
     for (const VolumeId id : host.granted_volumes) {
-        if (const Volume* volume = catalog.find_namespace(id)) volume_names.push_back(volume->name);
+        const Volume* volume = catalog.find_namespace(id);
+        if (volume == nullptr) continue;
+        volume_names.push_back(volume->name);
+        namespace_ids[volume->name] = get_namespace_id(&host, id);
     }
     Json unconfirmed_wwids = Json::array();
     for (const VolumeId id : host.revoked_volumes) unconfirmed_wwids.push_back(format_wwid(catalog, id));
@@ -305,6 +310,7 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
             {"secret_ids", secret_ids},
             {"labels", host.labels},
             {"volumes", volume_names},
+            {"namespace_ids", Json::object_t(namespace_ids.begin(), namespace_ids.end())},
             {"deleted_volumes", deleted_names},
             {"unconfirmed_revocations", unconfirmed_wwids},
             {"connect_commands",

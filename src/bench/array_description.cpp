@@ -14,6 +14,18 @@ void add_volumes(const Json& listing, std::map<std::string, VolumeDescription>& 
     }
 }
 
+Status add_namespace_ids(const AdminClient& admin, std::map<std::string, VolumeDescription>& volumes) {
+    const Result<Json> hosts = admin.call("GET", "/v1/hosts");
+    RETURN_IF_ERROR(hosts.status());
+    for (const Json& host : *hosts) {
+        const Json ids = host.value("namespace_ids", Json::object());  // Release 0.6 omits it.
+        for (const auto& [name, id] : ids.items()) {
+            if (volumes.contains(name)) volumes.at(name).namespace_ids[host.at("nqn")] = id;
+        }
+    }
+    return {};
+}
+
 bool is_local_address(const Json& address) { return open_listening_socket({address, 0}).ok(); }
 
 }  // namespace
@@ -36,6 +48,7 @@ Result<std::vector<VolumeDescription>> ensure_volumes(const AdminClient& admin, 
         RETURN_IF_ERROR(created.status());
         add_volumes(*created, existing);
     }
+    RETURN_IF_ERROR(add_namespace_ids(admin, existing));
     std::vector<VolumeDescription> volumes;
     volumes.reserve(names.size());
     for (const std::string& name : names) volumes.push_back(existing.at(name));

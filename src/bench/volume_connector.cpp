@@ -70,7 +70,9 @@ Task<BlockClientResult> VolumeConnector::open_path(VolumeDescription volume, siz
         const NvmeHostOptions host{ports_.nvme[controller], ports_.subsystem_nqn, options_.host_nqn + suffix,
                                    options_.nvme_queue_count, options_.is_shared};
         const auto entry = nvme_hosts_.try_emplace({client_index, controller}, network_, host).first;
-        return entry->second.open_namespace(volume.id);
+        const auto namespace_id = volume.namespace_ids.find(host.host_nqn);
+        return entry->second.open_namespace(namespace_id == volume.namespace_ids.end() ? volume.id
+                                                                                       : namespace_id->second);
     }
     const std::string prefix = options_.is_multipath
                                    ? make_fencing_export_name(volume.name, "bench" + suffix, next_generation_++) + '&'

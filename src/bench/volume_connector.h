@@ -37,6 +37,7 @@ struct VolumeDescription {
     ShardId shard = 0;
     uint64_t size_bytes = 0;
     std::optional<ControllerIndex> owner;
+    std::map<std::string, uint32_t> namespace_ids;  // By host NQN. Any other host uses `id`.
 
     bool operator==(const VolumeDescription&) const = default;
 };

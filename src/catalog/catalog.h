@@ -97,6 +97,7 @@ struct DeletedVolume {
     VDARRAY_FIELDS(id, shard)
 };
 
+using NamespaceId = uint32_t;   // NVMe's NSID. Allocated from Catalog::next_volume_id, and never reused.
 using HostSecretId = uint64_t;  // Never 0.
 
 // See encryption/host_secrets.h.
@@ -122,12 +123,13 @@ struct Host {
     std::map<VolumeId, uint64_t> nbd_writers;    // The association that may write. See frontend/nbd/writer_fence.h.
     std::map<HostSecretId, HostSecret> secrets;  // If it has one, its new connections must authenticate.
     Labels labels;
+    std::map<VolumeId, NamespaceId> namespace_ids;  // Of granted volumes only. See catalog/namespace_ids.h.
 
     // For a granted or revoked volume, the catalog version in which its last grant began. It can be 0 if no revocation
     // preceded that grant.
     uint64_t get_grant_version(VolumeId id) const;
     VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes, kSinceVersion4, revoked_volumes, grant_versions,
-                          allows_multi_conn, nbd_writers, labels, secrets)
+                          allows_multi_conn, nbd_writers, labels, secrets, namespace_ids)
 };
 
 // The connections from one address to one export that have not ended with NBD_CMD_DISC. See catalog/nbd_sessions.h.
@@ -227,7 +229,8 @@ struct RestoreRecord {
     // a drill, and if the restore point was before kSecondFeatureVersion.
     std::map<ArrayId, uint64_t> superseded_versions;
 
-    VDARRAY_TAGGED_FIELDS(source_id, is_drill, needed_source_ids, kSinceVersion3, conflicting_ids, superseded_versions)
+    VDARRAY_TAGGED_FIELDS(source_id, is_drill, needed_source_ids, kSinceVersion3, conflicting_ids, kSinceVersion4,
+                          superseded_versions)
 };
 
 struct Catalog {

@@ -216,7 +216,7 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
         revoke_ungranted_snapshots(catalog);
         return {};
     }
-    grant_volumes(catalog, host, ids);
+    RETURN_IF_ERROR(grant_volumes(catalog, host, ids));
     return check_provisioned_size(catalog);
 }
 

@@ -256,7 +256,7 @@ private:
                 revoked_ids.insert(id);
         }
         revoke_volumes(catalog_, host, [&](VolumeId id) { return revoked_ids.contains(id); });
-        if (!granted_ids.empty()) grant_volumes(catalog_, host, granted_ids);
+        if (!granted_ids.empty()) RETURN_IF_ERROR(grant_volumes(catalog_, host, granted_ids));
         record_grants(ChangeAction::kRevoke, desired.name, revoked_ids);
         record_grants(ChangeAction::kGrant, desired.name, granted_ids);
         return {};

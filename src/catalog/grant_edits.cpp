@@ -22,6 +22,15 @@ void set_grant_versions(Host& host, const std::vector<VolumeId>& new_ids, uint64
     host.grant_versions = std::move(versions);
 }
 
+// A snapshot keeps its id, as it accepts no writes.
+Status assign_namespace_id(Catalog& catalog, Host& host, const Volume& volume) {
+    if (catalog.feature_version < kSecondFeatureVersion || volume.is_snapshot()) return {};
+    const Result<VolumeId> id = allocate_volume_id(catalog);
+    RETURN_IF_ERROR(id.status());
+    host.namespace_ids[volume.id] = *id;
+    return {};
+}
+
 }  // namespace
 
 void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
@@ -30,13 +39,14 @@ void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeI
         if (!is_revoked(id)) continue;
         host.revoked_volumes.push_back(id);
         host.nbd_writers.erase(id);
+        host.namespace_ids.erase(id);
         if (Volume* volume = find_volume_entry(catalog, id)) volume->has_revoked_grant = true;
     }
     std::erase_if(host.granted_volumes, is_revoked);
     std::ranges::sort(host.revoked_volumes);
 }
 
-void grant_volumes(const Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
+Status grant_volumes(Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
     std::vector<VolumeId> new_ids;
     std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(new_ids));
     const bool follows_revocation =
@@ -45,6 +55,19 @@ void grant_volumes(const Catalog& catalog, Host& host, const std::set<VolumeId>&
     std::erase_if(host.revoked_volumes, [&ids](VolumeId id) { return ids.contains(id); });
     host.granted_volumes.insert(host.granted_volumes.end(), new_ids.begin(), new_ids.end());
     std::ranges::sort(host.granted_volumes);
+    for (const VolumeId id : new_ids) {
+        const Volume& volume = *find_volume_entry(catalog, id);
+        if (volume.has_revoked_grant) RETURN_IF_ERROR(assign_namespace_id(catalog, host, volume));
+    }
+    return {};
+}
+
+Status renew_namespace_ids(Catalog& catalog, const Volume& volume) {
+    for (auto& [name, host] : catalog.hosts) {
+        if (std::ranges::binary_search(host.granted_volumes, volume.id))
+            RETURN_IF_ERROR(assign_namespace_id(catalog, host, volume));
+    }
+    return {};
 }
 
 }  // namespace vdarray

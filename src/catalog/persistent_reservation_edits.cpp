@@ -67,7 +67,7 @@ ReservationOutcome preempt_hosts(PersistentReservation& state, const Reservation
     const Registrant* holder = state.find_registrant(state.holder);
     const bool takes_reservation =
         holder != nullptr ? key == holder->key : state.is_held_by_all_registrants() && key == 0;
-    if (key == 0 && !takes_reservation) return kInvalidArgument;
+    if (takes_reservation ? command.type == ReservationType::kNone : key == 0) return kInvalidArgument;
     const auto is_preempted = [&](const Registrant& registrant) {
         return (key == 0 || registrant.key == key) && !(takes_reservation && registrant.id == command.issuer.id);
     };

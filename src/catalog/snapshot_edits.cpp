@@ -354,6 +354,8 @@ Status roll_back_volumes(Catalog& catalog, const std::vector<std::string>& names
         RETURN_IF_ERROR(branch.status());
         catalog.volumes.at(id).branch = *branch;
         catalog.volumes.at(id).size_bytes = snapshot.size_bytes;
+        // A host can have the volume mounted even without a connection, and would write its cached data.
+        RETURN_IF_ERROR(renew_namespace_ids(catalog, catalog.volumes.at(id)));
     }
     move_pending_snapshots_to_current_branches(catalog);
     return {};

@@ -140,7 +140,7 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
     for (auto& [host_name, host] : catalog.hosts) {
         if (!std::ranges::binary_search(host.granted_volumes, volume_id)) continue;
         revoke_volumes(catalog, host, [volume_id](VolumeId other) { return other == volume_id; });
-        grant_volumes(catalog, host, {volume_id});
+        RETURN_IF_ERROR(grant_volumes(catalog, host, {volume_id}));
     }
     return {};
 }

@@ -180,6 +180,8 @@ public:
     virtual void submit(IoRequest request, Callback<IoResult> on_complete) = 0;
     // Cancels the pieces that the shard's owner has not admitted yet.
     virtual void cancel_requests(ShardId shard, ConnectionId connection) = 0;
+    // Lets the NVMe requests that now wait for the limit of `volume` pass it. They are charged afterwards.
+    virtual void exempt_waiting_requests(ShardId shard, VolumeId volume) = 0;
     // Answers WriterProver::request_proof. Unless `is_proven`, the connection's writes that wait for it are cancelled.
     // Must not be called from a callback of `submit`.
     virtual void finish_proof(const ProofRequest& request, bool is_proven) = 0;

@@ -19,6 +19,10 @@ bool is_secret_removed(const HostAccess& access, HostSecretId id) {
     return id != 0 && is_authentication_required(access) && !access.host->secrets.contains(id);
 }
 
+HostSecretId get_oldest_secret_id(const HostAccess& access) {
+    return is_authentication_required(access) ? access.host->secrets.begin()->first : 0;
+}
+
 void audit_host_refusal(ConnectionPool& pool, const HostIdentity& host, std::string_view reason) {
     const std::string_view name = pool.get_service().get_cached_catalog()->resolve_host_access(host).host_name;
     pool.get_traffic_meter().record_refusal(

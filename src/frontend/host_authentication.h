@@ -8,8 +8,10 @@ namespace vdarray {
 
 bool is_authentication_required(const HostAccess& access);
 std::map<HostSecretId, HostKeys> list_host_keys(const HostAccess& access, const KeyRing& data_keys);
-// True if a connection that has proved secret `id` must end. One that opened without a secret has the id 0, and stays.
+// True if a connection that depends on secret `id` must end. The id is 0 if its host has had none since it opened.
 bool is_secret_removed(const HostAccess& access, HostSecretId id);
+// Returns the secret on which a connection that has proved none depends: its host's oldest, or 0.
+HostSecretId get_oldest_secret_id(const HostAccess& access);
 // Adds an event to the audit log.
 void audit_host_refusal(ConnectionPool& pool, const HostIdentity& host, std::string_view reason);
 

@@ -151,19 +151,26 @@ Result<Lineage> make_lineage(const RestorePoint& point, const ArrayFormatter& fo
                       source.array_id, Lineage::kMaxSourceCount, source.lineage.source_ids.front());
 }
 
-// A host that has survived has later data in its cache. Its NBD sessions become outdated, so that it cannot reconnect.
-void renew_grants(Catalog& catalog, const Catalog& current) {
+// A host that has survived has later data in its cache. Its NBD sessions become outdated, and its NVMe
+// namespaces get ids that the source cannot have used.
+Status renew_grants(Catalog& catalog, const Catalog& current) {
     // A loopback client has no grant, and ran on a controller of the source.
     const auto has_grant = [](const NbdSession& session) { return !session.host_name.empty(); };
     for (auto& [key, sessions] : catalog.nbd_sessions) std::erase_if(sessions, has_grant);
     for (const auto& [key, sessions] : current.nbd_sessions)
         std::ranges::copy_if(sessions, std::back_inserter(catalog.nbd_sessions[key]), has_grant);
     std::erase_if(catalog.nbd_sessions, [](const auto& entry) { return entry.second.empty(); });
+    const std::map<std::string, Host> previous_hosts = catalog.hosts;
     for (auto& [name, host] : catalog.hosts) {
         const std::set<VolumeId> ids(host.granted_volumes.begin(), host.granted_volumes.end());
         revoke_volumes(catalog, host, [](VolumeId) { return true; });
-        grant_volumes(catalog, host, ids);
+        RETURN_IF_ERROR(grant_volumes(catalog, host, ids));
     }
+    // A full catalog must remain restorable.
+    if (encode_catalog(catalog).size() > kMaxGrowingCatalogSize) {
+        for (auto& [name, host] : catalog.hosts) host.namespace_ids = previous_hosts.at(name).namespace_ids;
+    }
+    return {};
 }
 
 // The events after the restore point include whatever made the restore necessary. `catalog` has the source's array id.
@@ -184,8 +191,6 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, const Curr
     catalog.version = std::max(catalog.version, current.catalog.version);  // The ids of new secrets follow from it.
     for (const InspectedShard& shard : point.shards)
         catalog.version = std::max(catalog.version, shard.root.checkpoint.catalog_version);
-    if (!is_drill) renew_grants(catalog, current.catalog);
-    ++catalog.version;
     for (const InspectedShard& shard : point.shards) {
         for (const VolumeId id : shard.unknown_volumes) {
             catalog.recent_deletions.push_back({id, shard.root.shard});
@@ -298,6 +303,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     }
     const VolumeId first_unused_id = std::max(catalog.next_volume_id, source.next_volume_id);
     catalog.next_volume_id = first_unused_id + kRestoredVolumeIdGap;
+    if (!is_drill) CO_RETURN_IF_ERROR(renew_grants(catalog, current->catalog));
+    ++catalog.version;
     if (is_drill) {
         catalog.volume_creator_ids.clear();
     } else {

@@ -39,6 +39,9 @@ class AttachedGuest(LinuxGuest):
         """Returns the sysfs directories of the paths of a volume or granted snapshot, by controller."""
         kind, field = ("snapshot", "namespace_id") if "@" in volume_name else ("volume", "id")
         namespace_id = next(item[field] for item in self._cluster.run_json(kind, "list") if item["name"] == volume_name)
+        for host in self._cluster.run_json("host", "list"):
+            if host["name"] == self._host_name:
+                namespace_id = host.get("namespace_ids", {}).get(volume_name, namespace_id)
         matches = self.run_command(f"grep -lsx {namespace_id} /sys/block/nvme*c*n*/nsid || true").split()
         return sorted(match.removesuffix("/nsid") for match in matches)
 

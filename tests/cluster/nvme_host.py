@@ -166,3 +166,9 @@ def get_subsystem_nqn(cluster):
 
 def create_association(cluster, controller, **options):
     return Association(cluster.get_node(controller)["nvme_port"], get_subsystem_nqn(cluster), HOST_NQN, **options)
+
+
+def get_namespace_id(cluster, host_name, volume_name):
+    """Differs from the volume's id if the grant follows a revocation or an undeletion."""
+    host = next(host for host in cluster.run_json("host", "list") if host["name"] == host_name)
+    return host["namespace_ids"][volume_name]

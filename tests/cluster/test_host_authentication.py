@@ -13,7 +13,7 @@ from dhchap_host import (CHALLENGE, NEGOTIATE, SUCCESS2, AuthenticationFailure, 
 from harness import CONTROLLERS, run_command, wait_until
 from nbd_host import HOST_ADDRESSES, connect_host
 from nvme_host import (HOST_NQN, IDENTIFY, LBA_SIZE, create_association, encode_command, encode_write,
-                       receive_completion, receive_exactly)
+                       get_namespace_id, receive_completion, receive_exactly)
 from recovery import replace_nodes, run_restore, wait_until_restorable
 from test_reservations import WRITE_EXCLUSIVE, ReservingHost
 
@@ -118,7 +118,7 @@ def test_an_unauthenticated_association_ends_unless_it_has_a_volume(cluster, vol
         with connect_nvme(cluster, secret, controller) as authenticated_association:
             cluster.run_cli("host", "grant", "db", "data")
             check_is_closed(association)
-            assert authenticated_association.read_data(volume_id, LBA_SIZE, 0) == DATA
+            assert authenticated_association.read_data(get_namespace_id(cluster, "db", "data"), LBA_SIZE, 0) == DATA
 
 
 def test_nbd_needs_the_key_of_its_host(cluster, volume_id):
@@ -185,6 +185,25 @@ def test_a_rotation_ends_only_the_connections_of_the_removed_secret(cluster, vol
     assert new_handle.pread(LBA_SIZE, 0) == connect_host(cluster, "data").pread(LBA_SIZE, 0) == DATA
 
 
+def test_removing_a_secret_closes_an_io_queue_that_has_proved_only_that_secret(cluster, volume_id):
+    old_secret, new_secret = add_secret(cluster), add_secret(cluster)
+    secrets = iter([new_secret, old_secret])  # Of the admin queue and of the I/O queue.
+    with create_association(cluster, 1, authenticate=lambda *queue: authenticate_queue(*queue, next(secrets))) as host:
+        host.write_data(volume_id, DATA)
+        cluster.run_cli("host", "remove-secret", "db", old_secret["id"])
+        with pytest.raises(ConnectionError):
+            host.read_data(volume_id, LBA_SIZE, 0)
+
+
+def test_a_rotation_ends_an_nbd_connection_that_predates_the_first_secret(cluster, volume_id):
+    handle = connect_host(cluster, "data", controller=1)
+    first_secret, _ = add_secret(cluster), add_secret(cluster)
+    handle.pwrite(DATA, 0)
+    cluster.run_cli("host", "remove-secret", "db", first_secret["id"])
+    with pytest.raises(nbd.Error):
+        handle.pread(LBA_SIZE, 0)
+
+
 def test_secrets_survive_a_restart_and_appear_nowhere(cluster, volume_id):
     secret = add_secret(cluster)
     cluster.stop()
@@ -224,4 +243,4 @@ def test_a_restore_keeps_the_newest_secrets_and_no_reservation(make_cluster):
     with pytest.raises(AuthenticationFailure):
         connect_nvme(cluster, old_secret)
     with connect_nvme(cluster, new_secret) as association:
-        association.write_data(volume_id, DATA)
+        association.write_data(get_namespace_id(cluster, "db", "data"), DATA)

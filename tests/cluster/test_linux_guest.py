@@ -59,6 +59,7 @@ def check_identification(guest, cluster, device):
 
 
 def check_snapshot_and_rollback(guest, cluster, device):
+    """Returns the device that replaces `device`."""
     guest.run_command(f"mkfs.ext4 -q {device} && mount -t ext4 {device} /mnt && echo old >/mnt/file && umount /mnt")
     cluster.run_cli("snapshot", "create", "old", "data")
     guest.run_command(f"mount -t ext4 {device} /mnt && echo new >/mnt/file && umount /mnt")
@@ -71,9 +72,11 @@ def check_snapshot_and_rollback(guest, cluster, device):
 
     assert (read_file(snapshot_device), read_file(device)) == ("old", "new")
     cluster.run_cli("volume", "rollback", "data@old", "--force")
+    device = guest.wait_for_device("data")
     assert read_file(device) == "old"
     cluster.run_cli("snapshot", "delete", "data@old", "--force")
     wait_until(lambda: guest.run_command("echo /dev/nvme*n*") == device, "the snapshot has disappeared")
+    return device
 
 
 @pytest.mark.parametrize("image", [LINUX_6_1], indirect=True)
@@ -92,7 +95,7 @@ def test_identification_verified_io_and_catalog_changes(cluster, guest):
     )
     guest.run_command(f"blkdiscard --force --length 16M {device} && blkdiscard -f -z -o 16M -l 16M {device}")
     assert not any(cluster.read_volume("data", 32 * KIB * KIB))
-    check_snapshot_and_rollback(guest, cluster, device)
+    device = check_snapshot_and_rollback(guest, cluster, device)
 
     cluster.run_cli("volume", "resize", "data", "--size", "2GiB")
     wait_until(lambda: int(guest.run_command(f"blockdev --getsize64 {device}")) == 2 * GIB, "the device has grown")

@@ -11,7 +11,8 @@ import pytest
 
 from harness import CONTROLLERS, DRIVES, run_command, run_vdarray, wait_until, wait_until_stopped
 from linux_guest import enter_network_namespace
-from nvme_host import HOST_NQN, create_association, encode_command, encode_write, receive_exactly, receive_result
+from nvme_host import (HOST_NQN, create_association, encode_command, encode_write, get_namespace_id, receive_exactly,
+                       receive_result)
 
 FLUSH = 0x00
 OLD_DATA, NEW_DATA = b"o" * 4096, b"n" * 4096
@@ -241,8 +242,6 @@ def test_a_revocation_ends_a_write_that_waits_behind_a_limit(cluster):
         assert receive_status(association) != 0
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
-                   reason="see journal/forgotten-grant-revived-a-request.md")
 def test_a_write_that_the_network_delays_past_a_revocation_and_the_next_grant_is_refused(cluster):
     volume_id = cluster.create_volumes("data")[0]["id"]
     cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN)
@@ -253,5 +252,5 @@ def test_a_write_that_the_network_delays_past_a_revocation_and_the_next_grant_is
         for verb in ("revoke", "grant"):
             cluster.run_cli("host", verb, "db", "data")
         association.io_queue.sendall(delayed_write)
-        if receive_status(association) == 0:
-            pytest.fail("the write was applied under the next grant")
+        assert receive_status(association) != 0
+        assert association.read_data(get_namespace_id(cluster, "db", "data"), len(OLD_DATA), 0) == OLD_DATA

@@ -145,7 +145,8 @@ def test_nvme_host_reads_a_granted_snapshot_and_a_rolled_back_volume(shared_clus
             association.write_data(namespace_id, bytes(4 * KIB))
         assert list_snapshots(shared_cluster, "exported")["exported@s"]["is_attached"]
         shared_cluster.run_cli("volume", "rollback", "exported@s", "--force")
-        assert association.read_data(volume_id, 64 * KIB, 0) == data[:64 * KIB]
+        rolled_back_id = nvme_host.get_namespace_id(shared_cluster, "backup", "exported")
+        assert association.read_data(rolled_back_id, 64 * KIB, 0) == data[:64 * KIB]
 
 
 def test_documented_incremental_backup_follows_resizes_and_rollbacks(shared_cluster):

@@ -25,6 +25,9 @@ public:
     void cancel_requests(ShardId /*shard*/, ConnectionId connection) override {
         array_.cancelled_connections.push_back(connection);
     }
+    void exempt_waiting_requests(ShardId /*shard*/, VolumeId volume) override {
+        array_.exempted_volumes.push_back(volume);
+    }
     void finish_proof(const ProofRequest& request, bool is_proven) override { array_.finish_proof(request, is_proven); }
     Task<Result<CatalogSnapshot>> read_catalog() override {
         co_await sleep_for(kCatalogLatency);

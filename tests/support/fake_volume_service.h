@@ -49,6 +49,7 @@ public:
     size_t home_worker_offset = 0;
     std::deque<Submission> paused_submissions;
     std::vector<ConnectionId> cancelled_connections;  // Their requests run all the same, like those at an owner.
+    std::vector<VolumeId> exempted_volumes;
     std::map<VolumeId, int> attachment_counts;
     Duration allocated_size_delay{};
     std::vector<size_t> request_counts;       // By worker.

@@ -1207,6 +1207,10 @@ components:
         multi_conn: {$ref: "#/components/schemas/MultiConn"}
         secret_ids: {type: array, items: {type: integer}, description: "If it has one, the host must authenticate."}
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
+        namespace_ids:
+          type: object
+          additionalProperties: {type: integer}
+          description: The NVMe namespace id of each granted volume. A grant that follows a revocation has a new one.
         labels: {$ref: "#/components/schemas/Labels"}
         deleted_volumes: {type: array, items: {type: string}, description: An undelete restores these grants.}
         unconfirmed_revocations:

@@ -43,6 +43,10 @@ void RouterHost::cancel_requests(ShardId shard, ConnectionId connection) {
     });
 }
 
+void RouterHost::exempt_waiting_requests(ShardId shard, VolumeId volume) {
+    run_on_home(shard, [volume](Worker& home) { home.get_routers().scheduler_.exempt_waiting_requests(volume); });
+}
+
 void RouterHost::finish_proof(const ProofRequest& request, bool is_proven) {
     run_on_home(request.shard, [request, is_proven](Worker& home) {
         if (const auto& router = home.get_routers().routers_[request.shard]) router->finish_proof(request, is_proven);

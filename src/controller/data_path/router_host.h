@@ -14,6 +14,7 @@ public:
     // As in VolumeService.
     void submit(IoRequest request, Callback<IoResult> on_complete);
     void cancel_requests(ShardId shard, ConnectionId connection);
+    void exempt_waiting_requests(ShardId shard, VolumeId volume);
     void finish_proof(const ProofRequest& request, bool is_proven);
     // Discards every request. Must be called on all workers.
     void reset();

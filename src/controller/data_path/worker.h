@@ -27,6 +27,9 @@ public:
 
     void submit(IoRequest request, Callback<IoResult> on_complete) override;
     void cancel_requests(ShardId shard, ConnectionId connection) override;
+    void exempt_waiting_requests(ShardId shard, VolumeId volume) override {
+        routers_.exempt_waiting_requests(shard, volume);
+    }
     void finish_proof(const ProofRequest& request, bool is_proven) override {
         routers_.finish_proof(request, is_proven);
     }

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "controller/piece.h"
+#include "frontend/host_authentication.h"
 #include "frontend/nbd/connection_recorder.h"
 #include "frontend/nbd/deleted_export.h"
 #include "frontend/nbd/protocol.h"
@@ -87,6 +88,7 @@ private:
         if (catalog.version <= export_.catalog_version || (is_session_ending_ && get_queued_output_size() == 0)) return;
         close_if_invalid(catalog);
         export_.catalog_version = catalog.version;
+        if (export_.secret_id == 0) export_.secret_id = get_oldest_secret_id(catalog.resolve_host_access(export_.host));
     }
 
     void close_if_invalid(const Catalog& catalog) { close_on_error(check_export(catalog, export_), catalog); }

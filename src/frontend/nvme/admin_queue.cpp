@@ -1,5 +1,6 @@
 #include "frontend/nvme/admin_queue.h"
 
+#include "catalog/namespace_ids.h"
 #include "frontend/host_authentication.h"
 #include "io/async.h"
 
@@ -12,6 +13,9 @@ constexpr Duration kKeepAliveMargin = 5s;
 // A host that disconnects closes its I/O queues first, and then needs the admin queue for the shutdown.
 constexpr Duration kShutdownTimeout = 4s;
 constexpr Duration kProofCheckInterval = 500ms;
+constexpr Duration kMinRescanDelay = 500ms;  // Doubles with each scan that rejects a namespace.
+constexpr Duration kMaxRescanDelay = 8s;
+constexpr Duration kQueueFreezeDelay = 50ms;  // Until then the host would replace each completed command.
 // MQES, contiguous queues, a ready timeout of 7.5 s, and the NVM command set.
 constexpr uint64_t kCapabilities = (kMaxQueueSize - 1) | 1ULL << 16 | 15ULL << 24 | 1ULL << 37;
 constexpr uint32_t kExtendedHostId = 1 << 0;
@@ -55,7 +59,7 @@ AdminQueue::AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQue
       is_discovery_(options.is_discovery),
       keep_alive_timeout_(options.keep_alive_timeout),
       key_{options.controller_id},
-      secret_id_(options.secret_id),
+      credential_(options.secret_id),
       catalog_(std::move(options.catalog)) {}
 
 void AdminQueue::on_start() {
@@ -246,8 +250,9 @@ void AdminQueue::execute_identify(CommandIndex index) {
     if (is_discovery_ && page_type != IdentifyPage::kController) {
         return complete_command(index, CommandStatus::kInvalidField);
     }
-    const uint32_t id = command.namespace_id;
+    const NamespaceId id = command.namespace_id;
     const bool is_active = namespaces_.contains(id);
+    const VolumeId volume = is_active ? namespaces_.at(id).volume : 0;
     switch (page_type) {
         case IdentifyPage::kController:
             return send_page(make_controller_page(*catalog_, is_discovery_ ? kDiscoveryNqn : subsystem_.get_nqn(),
@@ -258,11 +263,15 @@ void AdminQueue::execute_identify(CommandIndex index) {
             return send_page(make_active_namespace_page(namespaces_, id));
         case IdentifyPage::kNamespace:
             if (id == 0 || id > kMaxNamespaceId) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return is_active ? spawn(send_namespace_page(index, *catalog_->find_namespace(id), key_.association))
-                             : send_page(Bytes(kIdentifySize));
+            if (!is_active) return send_page(Bytes(kIdentifySize));
+            if (rejected_namespaces_.record_namespace_read(id))
+                rescan_timer_.start(rescan_delay_, [this] { request_rescan_of_rejected_namespaces(); });
+            spawn(release_io_for_scan(id));
+            return spawn(send_namespace_page(index, *catalog_->find_namespace(volume), key_.association));
         case IdentifyPage::kNamespaceDescriptors:
             if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return send_page(make_namespace_descriptor_page(catalog_->get_volume_creator_id(id), id));
+            rejected_namespaces_.record_descriptor_read(id);
+            return send_page(make_namespace_descriptor_page(catalog_->get_volume_creator_id(volume), volume));
     }
     complete_command(index, CommandStatus::kInvalidField);
 }
@@ -272,6 +281,20 @@ Task<> AdminQueue::send_namespace_page(CommandIndex index, Volume volume, uint64
     if (association != key_.association) co_return discard_command(index);
     complete_with_data(index, Buffer::copy_from(make_namespace_page(catalog_->get_volume_creator_id(volume.id), volume,
                                                                     allocated_size)));
+}
+
+// In a scan, Linux reads the size, stops new I/O on this path, waits for the outstanding I/O, and then stores that
+// size, even if another path has reported a larger one meanwhile. So a limit must not prolong that wait. A scan reads
+// the page twice, and only the scans that the array has requested are exempt.
+Task<> AdminQueue::release_io_for_scan(NamespaceId id) {
+    ActiveNamespace& entry = namespaces_.at(id);
+    const Volume& volume = *catalog_->find_namespace(entry.volume);
+    if ((volume.iops_limit == 0 && volume.bandwidth_limit == 0) || entry.exemption_count >= 2 * namespace_notice_count_)
+        co_return;
+    ++entry.exemption_count;
+    const ActiveNamespace scanned = entry;
+    co_await sleep_for(kQueueFreezeDelay);
+    get_service().exempt_waiting_requests(scanned.shard, scanned.volume);
 }
 
 void AdminQueue::execute_get_log_page(CommandIndex index) {
@@ -395,6 +418,7 @@ void AdminQueue::send_pending_notice() {
     if (!event_request_ || (due_notices == 0 && proofs_awaiting_notice_.empty())) return;
     const bool is_namespace_notice = (due_notices & kEnableNamespaceNotice) != 0;
     pending_notices_ &= ~(is_namespace_notice ? kEnableNamespaceNotice : kEnableAnaNotice);
+    namespace_notice_count_ += is_namespace_notice;
     proofs_awaiting_response_ = std::exchange(proofs_awaiting_notice_, {});
     complete_command(*std::exchange(event_request_, std::nullopt), CommandStatus::kSuccess,
                      is_namespace_notice ? kNamespaceNotice : kAnaNotice);
@@ -404,9 +428,15 @@ void AdminQueue::on_topology_change() {
     const CatalogSnapshot& catalog = get_service().get_cached_catalog();
     if (catalog->version > catalog_->version) update_namespaces(catalog);
     if (!is_open()) return;
-    if (secret_id_ != 0 && is_secret_removed(resolve_access(), secret_id_))
-        return close_with_reason("its secret was removed");
     update_ana_states();
+    send_pending_notice();
+}
+
+void AdminQueue::on_authentication_end(const Result<HostSecretId>& outcome) {
+    if (!outcome.ok()) return;
+    const bool was_restricted = std::exchange(credential_, QueueCredential(*outcome)).is_restricted();
+    if (is_secret_removed(resolve_access(), *outcome)) return close_with_reason("its secret was removed");
+    if (was_restricted) add_initial_namespaces();
     send_pending_notice();
 }
 
@@ -419,10 +449,15 @@ void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
     const HostAccess previous_access = resolve_access();
     const CatalogSnapshot previous_catalog = std::exchange(catalog_, std::move(catalog));
     const HostAccess access = resolve_access();
-    // An association that predates the host's secret continues only so that I/O to its volumes is not interrupted.
-    if (secret_id_ == 0 && is_authentication_required(access) &&
-        (namespaces_.empty() || access.granted_volumes.empty()))
-        return close_with_reason("its host has a secret, and it has neither authenticated nor a volume");
+    const bool was_restricted = credential_.is_restricted();
+    const std::string_view reason = credential_.apply_catalog(previous_access, previous_catalog->version, access);
+    if (!reason.empty()) return close_with_reason(reason);
+    const std::vector<VolumeId> renumbered_ids = list_renumbered_volumes(previous_access.host, access.host);
+    for (const VolumeId id : renumbered_ids) remove_namespace(get_namespace_id(previous_access.host, id));
+    for (const VolumeId id : renumbered_ids) update_namespace(id, access);
+    if (was_restricted && !credential_.is_restricted()) add_initial_namespaces();
+    if (!was_restricted && credential_.is_restricted())
+        record_refusal(host_, "it predates the first secret of its host, and gets no later grant until it reconnects");
     if (access.is_unrestricted != previous_access.is_unrestricted) {
         for (const auto& [id, volume] : previous_catalog->volumes) update_namespace(id, access);
         for (const auto& [id, snapshot] : previous_catalog->granted_snapshots) update_namespace(id, access);
@@ -442,19 +477,41 @@ void AdminQueue::add_initial_namespaces() {
     for (const VolumeId id : access.granted_volumes) update_namespace(id, access);
 }
 
-void AdminQueue::update_namespace(VolumeId id, const HostAccess& access) {
-    if (const Volume* volume = access.is_volume_visible(id) ? catalog_->find_namespace(id) : nullptr) {
-        const auto [entry, is_new] = namespaces_.try_emplace(id);
-        if (!is_new && entry->second.size_bytes == volume->size_bytes) return;
-        entry->second = {volume->shard, volume->size_bytes};
-        if (is_new) attachments_[id] = get_service().attach_volume(volume->get_attachment_id());
-    } else {
-        if (namespaces_.erase(id) == 0) return;
-        attachments_.erase(id);
+void AdminQueue::update_namespace(VolumeId volume_id, const HostAccess& access) {
+    const NamespaceId id = get_namespace_id(access.host, volume_id);
+    const bool is_visible = access.is_volume_visible(volume_id) && credential_.is_volume_allowed(volume_id);
+    const Volume* volume = is_visible ? catalog_->find_namespace(volume_id) : nullptr;
+    if (volume == nullptr) return remove_namespace(id);
+    const auto [entry, is_new] = namespaces_.try_emplace(id);
+    if (!is_new && entry->second.size_bytes == volume->size_bytes) return;
+    entry->second = {volume->shard, volume->size_bytes, volume_id, entry->second.exemption_count};
+    if (is_new) attachments_[id] = get_service().attach_volume(volume->get_attachment_id());
+    if (is_new && id != volume_id) {
+        rejected_namespaces_.add_namespace(id);
+        rescan_delay_ = kMinRescanDelay;
     }
+    record_namespace_change(id);
+}
+
+void AdminQueue::remove_namespace(NamespaceId id) {
+    if (namespaces_.erase(id) == 0) return;
+    attachments_.erase(id);
+    rejected_namespaces_.remove_namespace(id);
+    record_namespace_change(id);
+}
+
+void AdminQueue::record_namespace_change(NamespaceId id) {
     if (changed_namespaces_.size() < kMaxNamespaceCount) changed_namespaces_.insert(id);
     pending_notices_ |= kEnableNamespaceNotice;
     ++ana_change_count_;
+}
+
+void AdminQueue::request_rescan_of_rejected_namespaces() {
+    const std::vector<NamespaceId> ids = rejected_namespaces_.list_rejected_namespaces();
+    if (ids.empty()) return;
+    for (const NamespaceId id : ids) record_namespace_change(id);
+    rescan_delay_ = std::min(2 * rescan_delay_, kMaxRescanDelay);
+    send_pending_notice();
 }
 
 // No group is ever inaccessible: a request for a shard without an owner waits, so a lost notice cannot park I/O.

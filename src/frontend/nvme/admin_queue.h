@@ -4,6 +4,8 @@
 #include "frontend/nvme/authenticating_queue.h"
 #include "frontend/nvme/device_features.h"
 #include "frontend/nvme/pages.h"
+#include "frontend/nvme/queue_credential.h"
+#include "frontend/nvme/rejected_namespace_tracker.h"
 #include "frontend/nvme/subsystem.h"
 #include "io/semaphore.h"
 
@@ -58,9 +60,7 @@ private:
     void on_closed() override;
     void on_topology_change() override;
     void execute_command(CommandIndex index) override;
-    void on_authentication_end(const Result<HostSecretId>& outcome) override {
-        secret_id_ = outcome.value_or(secret_id_);
-    }
+    void on_authentication_end(const Result<HostSecretId>& outcome) override;
 
     void execute_fabrics_command(CommandIndex index);
     std::optional<uint64_t> get_property(Property property) const;
@@ -74,6 +74,7 @@ private:
     void execute_page_command(CommandIndex index);
     void execute_identify(CommandIndex index);
     Task<> send_namespace_page(CommandIndex index, Volume volume, uint64_t association);
+    Task<> release_io_for_scan(NamespaceId id);
     void execute_get_log_page(CommandIndex index);
     std::optional<Bytes> read_log_page(const Command& command);
     void execute_feature_command(CommandIndex index, bool is_setting);
@@ -85,7 +86,10 @@ private:
     void update_namespaces(CatalogSnapshot catalog);
     HostAccess resolve_access() const;
     void add_initial_namespaces();
-    void update_namespace(VolumeId id, const HostAccess& access);
+    void update_namespace(VolumeId volume_id, const HostAccess& access);
+    void remove_namespace(NamespaceId id);
+    void record_namespace_change(NamespaceId id);
+    void request_rescan_of_rejected_namespaces();
     void update_ana_states();
 
     Subsystem& subsystem_;
@@ -94,7 +98,7 @@ private:
     const bool is_discovery_;
     Duration keep_alive_timeout_;
     AssociationKey key_;
-    HostSecretId secret_id_;
+    QueueCredential credential_;
     uint32_t configuration_ = 0;
     DeviceFeatures device_features_;
     uint32_t io_queue_limit_ = kMaxIoQueueCount;
@@ -105,8 +109,11 @@ private:
     // Shared with the tasks, which the base class destroys after this member.
     const std::shared_ptr<Semaphore> page_semaphore_ = std::make_shared<Semaphore>(1);
     NamespaceMap namespaces_;
-    std::map<VolumeId, Attachment> attachments_;  // One per namespace.
-    std::set<VolumeId> changed_namespaces_;
+    std::map<NamespaceId, Attachment> attachments_;  // One per namespace.
+    std::set<NamespaceId> changed_namespaces_;
+    RejectedNamespaceTracker rejected_namespaces_;
+    Duration rescan_delay_{};
+    Timer rescan_timer_{get_pool().get_executor()};
     size_t path_index_ = 0;
     size_t path_count_ = 1;
     std::vector<AnaState> ana_states_;
@@ -115,6 +122,7 @@ private:
     // Sets of kEnableNamespaceNotice and kEnableAnaNotice.
     uint32_t enabled_notices_ = 0;
     uint32_t pending_notices_ = 0;
+    uint64_t namespace_notice_count_ = 0;
     std::optional<CommandIndex> event_request_;
     std::vector<Callback<bool>> proofs_awaiting_notice_;
     std::vector<Callback<bool>> proofs_awaiting_response_;

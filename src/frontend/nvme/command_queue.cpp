@@ -12,11 +12,6 @@ Direction get_direction(const Command& command) {
     return static_cast<Direction>((command.opcode == kFabricsOpcode ? command.namespace_id : command.opcode) & 3);
 }
 
-// An admin command is charged as if its opcode were that of an I/O command.
-BudgetAccount get_account(const Command& command) {
-    return {command.namespace_id, static_cast<IoOpcode>(command.opcode) != IoOpcode::kRead};
-}
-
 CommandStatus validate_transfer(const Command& command, uint32_t in_capsule_size) {
     if ((command.flags & kCommandFusedMask) != 0) return CommandStatus::kInvalidField;
     const Direction direction = get_direction(command);
@@ -67,7 +62,8 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
     if (settings_.queue_id != 0 && static_cast<IoOpcode>(command.opcode) != IoOpcode::kFlush &&
         !is_reservation_command(command) && command.opcode != kFabricsOpcode) {
         const bool has_volume_data = static_cast<IoOpcode>(command.opcode) != IoOpcode::kDatasetManagement;
-        active.measurement = start_measurement({get_account(command), has_volume_data ? active.transfer_size : 0});
+        active.measurement =
+            start_measurement({get_account(receiving_index_), has_volume_data ? active.transfer_size : 0});
     }
     if (data_size > 0) active.data = Buffer::allocate(data_size);
     return active.data.get_span();
@@ -114,7 +110,7 @@ void CommandQueue::reject_command(CommandIndex index, CommandStatus status) {
 
 void CommandQueue::admit_command(CommandIndex index) {
     const ActiveCommand& active = commands_[index];
-    const Reservation reservation{get_account(active.command), active.transfer_size};
+    const Reservation reservation{get_account(index), active.transfer_size};
     const std::pair key(reservation.account, reservation.is_small_transfer());
     if (commands_awaiting_budget_.contains(key) || !try_start_command(index)) {
         commands_awaiting_budget_[key].push_back(index);
@@ -133,10 +129,15 @@ void CommandQueue::on_budget_available() {
     std::erase_if(commands_awaiting_budget_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+// An admin command is charged as if its opcode were that of an I/O command.
+BudgetAccount CommandQueue::get_account(CommandIndex index) const {
+    return {get_charged_volume(index), static_cast<IoOpcode>(get_command(index).opcode) != IoOpcode::kRead};
+}
+
 Reservation CommandQueue::make_command_reservation(CommandIndex index) const {
     const ActiveCommand& active = commands_[index];
     const size_t extra_charge = (get_max_request_count(active.command) - 1) * Reservation{}.get_charge();
-    return {get_account(active.command), active.transfer_size + extra_charge};
+    return {get_account(index), active.transfer_size + extra_charge};
 }
 
 bool CommandQueue::try_start_command(CommandIndex index) {

@@ -83,7 +83,7 @@ private:
             request_authentication(index, {.settings = settings, .host = host, .controller_id = data.controller_id});
             return CommandStatus::kSuccess;
         }
-        if (settings.queue_id != 0) return connect_io_queue(settings, data.controller_id, host);
+        if (settings.queue_id != 0) return connect_io_queue(settings, data.controller_id, host, /*secret_id=*/0);
         if (data.controller_id != kDynamicControllerId) return CommandStatus::kConnectInvalidParameters;
         pause_input();
         waiting_connect_ = index;
@@ -128,8 +128,11 @@ private:
         if (!options || !outcome.ok()) return close_after_send();
         options->settings = get_queue_settings();
         options->secret_id = *outcome;
+        if (is_secret_removed(get_service().get_cached_catalog()->resolve_host_access(options->host), *outcome))
+            return close_with_reason("its secret was removed");
         if (options->settings.queue_id == 0) return move_to_admin_queue(*options);
-        if (connect_io_queue(options->settings, options->controller_id, options->host) != CommandStatus::kSuccess)
+        if (connect_io_queue(options->settings, options->controller_id, options->host, *outcome) !=
+            CommandStatus::kSuccess)
             close_after_send();
     }
 
@@ -139,14 +142,20 @@ private:
         });
     }
 
-    CommandStatus connect_io_queue(const QueueSettings& settings, uint16_t controller_id, const HostIdentity& host) {
+    CommandStatus connect_io_queue(const QueueSettings& settings, uint16_t controller_id, const HostIdentity& host,
+                                   HostSecretId secret_id) {
         AdminQueue* admin_queue = subsystem_.find_admin_queue(controller_id);
         // The association can have ended a moment ago, so the host should try again.
         if (admin_queue == nullptr) return CommandStatus::kConnectControllerBusy;
         ConnectionPool& pool = subsystem_.choose_io_pool();
         const CommandStatus status = admin_queue->add_io_queue(settings.queue_id, host, pool, get_id());
         if (status != CommandStatus::kSuccess) return status;
-        const IoQueueOptions options{settings, host, admin_queue->get_key(), admin_queue->get_host_id()};
+        const IoQueueOptions options{settings,
+                                     host,
+                                     admin_queue->get_key(),
+                                     admin_queue->get_host_id(),
+                                     secret_id,
+                                     get_service().get_cached_catalog()};
         move_to(pool, [&subsystem = subsystem_, options](ConnectionContext context) {
             return make_io_queue(std::move(context), subsystem, options);
         });

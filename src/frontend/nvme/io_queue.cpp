@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "catalog/namespace_ids.h"
 #include "catalog/persistent_reservation_edits.h"
 #include "frontend/host_authentication.h"
 #include "frontend/nvme/admin_queue.h"
+#include "frontend/nvme/queue_credential.h"
 #include "frontend/nvme/reservation_commands.h"
 
 namespace vdarray::nvme {
@@ -73,12 +75,12 @@ public:
           registrant_(make_registrant(host_.nqn, options.host_id)),
           key_(options.key),
           writer_{.host = hash_host_name(host_.nqn), .association = key_.association, .is_multipath = true},
-          catalog_(get_service().get_cached_catalog()),
-          is_authenticated_(options.settings.is_connect_completed) {}
+          catalog_(options.catalog),
+          credential_(options.secret_id) {}
 
 private:
     struct Arrival {
-        bool was_visible = false;  // The command's volume.
+        VolumeId volume = 0;  // 0 if the command's namespace was not visible.
         bool is_revoked = false;
         bool is_preempted = false;
         VolumeDataset dataset;  // Of its requests.
@@ -90,20 +92,24 @@ private:
 
     void on_command_arrival(CommandIndex index) override {
         if (index >= arrivals_.size()) arrivals_.resize(index + 1);
-        arrivals_[index] = {find_visible_volume(get_command(index).namespace_id) != nullptr};
+        const Volume* volume = find_visible_volume(get_command(index).namespace_id);
+        arrivals_[index] = {volume != nullptr ? volume->id : 0};
+    }
+
+    VolumeId get_charged_volume(CommandIndex index) const override {
+        return arrivals_[index].volume != 0 ? arrivals_[index].volume : get_command(index).namespace_id;
     }
 
     void authorize_transfer(CommandIndex index) override {
         if (get_command(index).opcode == kFabricsOpcode) return AuthenticatingQueue::authorize_transfer(index);
-        if (arrivals_[index].was_visible) return admit_command(index);
+        if (arrivals_[index].volume != 0) return admit_command(index);
         spawn(authorize_with_confirmed_catalog(index));
     }
 
     Task<> authorize_with_confirmed_catalog(CommandIndex index) {
         update_catalog(co_await wait_for_catalog());
         if (find_visible_volume(get_command(index).namespace_id) != nullptr) co_return admit_command(index);
-        reject_command(index,
-                       is_access_denied_ ? CommandStatus::kAuthenticationRequired : CommandStatus::kInvalidNamespace);
+        reject_command(index, CommandStatus::kInvalidNamespace);
     }
 
     // A command can wait here across a revocation and the next grant, or a preemption and the next registration.
@@ -111,60 +117,74 @@ private:
         if (!has_active_commands()) return;
         const HostAccess access = next_catalog.resolve_host_access(host_);
         for (size_t index = 0; index < arrivals_.size(); ++index) {
-            arrivals_[index].is_revoked |=
-                arrivals_[index].was_visible &&
-                !access.is_volume_visible_since(get_command(index).namespace_id, catalog_->version);
-            arrivals_[index].is_preempted |= get_persistent_reservation(next_catalog, get_command(index).namespace_id)
-                                                 .was_preempted_after(registrant_.id, catalog_->version);
+            const VolumeId volume = arrivals_[index].volume;
+            arrivals_[index].is_revoked |= volume != 0 && !access.is_volume_visible_since(volume, catalog_->version);
+            const Volume* next_volume =
+                volume != 0 ? nullptr : find_visible_namespace(next_catalog, access, get_command(index).namespace_id);
+            arrivals_[index].is_preempted |=
+                get_persistent_reservation(next_catalog, next_volume != nullptr ? next_volume->id : volume)
+                    .was_preempted_after(registrant_.id, catalog_->version);
         }
     }
 
     bool is_request_revoked(const ClientRequest& request) const override { return arrivals_[request.tag].is_revoked; }
 
-    void on_start() override { complete_connect(CommandStatus::kSuccess, key_.controller_id); }
+    void on_start() override {
+        complete_connect(CommandStatus::kSuccess, key_.controller_id);
+        on_topology_change();
+    }
 
-    void on_authentication_end(const Result<HostSecretId>& outcome) override { is_authenticated_ |= outcome.ok(); }
+    void on_authentication_end(const Result<HostSecretId>& outcome) override {
+        if (!outcome.ok()) return;
+        credential_ = QueueCredential(*outcome);
+        if (is_secret_removed(catalog_->resolve_host_access(host_), *outcome))
+            close_with_reason("its secret was removed");
+    }
 
     void on_topology_change() override { update_catalog(get_service().get_cached_catalog()); }
 
     void update_catalog(const CatalogSnapshot& catalog) {
         if (catalog->version <= catalog_->version) return;
         mark_revoked_commands(*catalog);
-        // The admin queue closes such an association, but its worker can receive the first grant after this one.
-        if (!is_authenticated_ && is_authentication_required(catalog->resolve_host_access(host_)))
-            is_access_denied_ |= catalog_->resolve_host_access(host_).granted_volumes.empty();
+        const std::string_view reason = credential_.apply_catalog(
+            catalog_->resolve_host_access(host_), catalog_->version, catalog->resolve_host_access(host_));
         visible_volumes_.clear();
         catalog_ = catalog;
+        if (!reason.empty()) close_with_reason(reason);
     }
 
-    const Volume* find_visible_volume(VolumeId id) {
+    const Volume* find_visible_volume(NamespaceId id) {
         if (const auto entry = visible_volumes_.find(id); entry != visible_volumes_.end()) return entry->second;
-        const Volume* volume = catalog_->find_namespace(id);
-        if (volume == nullptr || is_access_denied_ || !catalog_->is_volume_visible(*volume, host_)) return nullptr;
+        const Volume* volume = find_visible_namespace(*catalog_, catalog_->resolve_host_access(host_), id);
+        if (volume == nullptr || !credential_.is_volume_allowed(volume->id)) return nullptr;
         return visible_volumes_[id] = volume;
     }
 
     void execute_command(CommandIndex index) override {
         const Command& command = get_command(index);
         if (is_authentication_command(command)) return execute_authentication_command(index, subsystem_, host_);
-        if (is_access_denied_) return complete_command(index, CommandStatus::kAuthenticationRequired);
         if (is_reservation_command(command)) return spawn(serve_reservation_command(index));
         const CommandStatus status = validate_command(command);
         const bool is_global_flush =
             static_cast<IoOpcode>(command.opcode) == IoOpcode::kFlush && command.namespace_id == kAllNamespaces;
         if (status != CommandStatus::kSuccess || is_global_flush) return complete_command(index, status);
         // The owner does not see such a command, so only a confirmed catalog shows whether it conflicts.
+        const Volume* volume = has_effect(command) ? nullptr : find_visible_volume(command.namespace_id);
         const bool needs_confirmation =
-            !has_effect(command) && !get_persistent_reservation(*catalog_, command.namespace_id).registrants.empty();
+            volume != nullptr && !get_persistent_reservation(*catalog_, volume->id).registrants.empty();
         if (!needs_confirmation && check_ranges(index) == CommandStatus::kSuccess) return submit_ranges(index);
         spawn(execute_with_confirmed_catalog(index));
     }
 
     Task<> serve_reservation_command(CommandIndex index) {
+        const NamespaceId id = get_command(index).namespace_id;
+        if (credential_.is_restricted() && find_visible_volume(id) == nullptr)
+            co_return complete_command(index, CommandStatus::kInvalidNamespace);
         const ReservationReply reply = co_await execute_reservation_command(
             get_pool().get_executor(), get_service(),
             {get_command(index), get_command_data(index), host_, registrant_,
-             get_pool().get_runtime().random.generate_id(), get_limit_deadline(index)});
+             get_pool().get_runtime().random.generate_id(), get_limit_deadline(index)},
+            [this, index] { return prove_association(index); });
         update_catalog(get_service().get_cached_catalog());
         reply.data.empty() ? complete_command(index, reply.status) : complete_with_data(index, reply.data);
     }
@@ -266,12 +286,25 @@ private:
         complete_command(index, arrival.status);
     }
 
-    // If the association has ended, there is no answer, and the message that closes this queue is on its way.
     void start_proof() override {
-        Callback<bool> on_proof = [&pool = get_pool(), id = get_id()](bool is_proven) {
-            pool.get_executor().post([&pool, id, is_proven] {
+        request_association_proof(
+            [](IoQueue& queue, bool is_proven) { is_proven ? queue.complete_proof() : queue.fail_proof(); });
+    }
+
+    Future<bool> prove_association(CommandIndex index) {
+        request_association_proof([index](IoQueue& queue, bool is_proven) {
+            queue.command_proofs_.extract(index).mapped().set_value(is_proven);
+        });
+        return command_proofs_[index].get_future();
+    }
+
+    // If the association has ended, there is no answer, and the message that closes this queue is on its way.
+    void request_association_proof(std::function<void(IoQueue&, bool)> on_result) {
+        Callback<bool> on_proof = [&pool = get_pool(), id = get_id(),
+                                   on_result = std::move(on_result)](bool is_proven) {
+            pool.get_executor().post([&pool, id, on_result, is_proven] {
                 if (ClientConnection* queue = pool.find_connection(id))
-                    is_proven ? queue->complete_proof() : queue->fail_proof();
+                    on_result(static_cast<IoQueue&>(*queue), is_proven);
             });
         };
         post_to_admin_queue(
@@ -296,10 +329,10 @@ private:
     const AssociationKey key_;
     const WriterIdentity writer_;
     CatalogSnapshot catalog_;
-    bool is_authenticated_;  // Connect completes before this queue exists only if it asks for authentication.
-    bool is_access_denied_ = false;
-    std::vector<Arrival> arrivals_;                                 // By CommandIndex.
-    absl::flat_hash_map<VolumeId, const Volume*> visible_volumes_;  // Filled on demand from catalog_.
+    QueueCredential credential_;
+    std::map<CommandIndex, Promise<bool>> command_proofs_;             // Of the reservation commands that wait for one.
+    std::vector<Arrival> arrivals_;                                    // By CommandIndex.
+    absl::flat_hash_map<NamespaceId, const Volume*> visible_volumes_;  // Filled on demand from catalog_.
 };
 
 }  // namespace

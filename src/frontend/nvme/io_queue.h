@@ -11,6 +11,8 @@ struct IoQueueOptions {
     HostIdentity host;
     AssociationKey key;
     NvmeHostId host_id{};
+    HostSecretId secret_id = 0;  // The one that the host has proved on this queue.
+    CatalogSnapshot catalog;     // If `secret_id` is 0, the host has no secret in it.
 };
 
 std::unique_ptr<ClientConnection> make_io_queue(ConnectionContext context, Subsystem& subsystem,

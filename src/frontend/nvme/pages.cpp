@@ -137,7 +137,7 @@ Bytes make_firmware_log() {
     return page;
 }
 
-Bytes make_changed_namespace_log(const std::set<VolumeId>& changed_ids) {
+Bytes make_changed_namespace_log(const std::set<NamespaceId>& changed_ids) {
     Bytes page;
     if (changed_ids.size() > kMaxListLength) {
         append_object(page, kAllNamespaces);

@@ -11,15 +11,17 @@
 namespace vdarray::nvme {
 
 constexpr uint32_t kVersion = 0x010400;
-constexpr uint32_t kMaxNamespaceId = 0x7fffffff;  // Namespace ids are volume ids, which are never reused.
+constexpr uint32_t kMaxNamespaceId = 0x7fffffff;  // Namespace ids are never reused.
 constexpr size_t kMaxNamespaceCount = kMaxVolumeCount + kMaxGrantedSnapshotCount;
 
 struct ActiveNamespace {
     ShardId shard = 0;
     uint64_t size_bytes = 0;
+    VolumeId volume = 0;
+    uint64_t exemption_count = 0;  // See AdminQueue::release_io_for_scan.
 };
 // The volumes and snapshots that one host sees.
-using NamespaceMap = std::map<VolumeId, ActiveNamespace>;
+using NamespaceMap = std::map<NamespaceId, ActiveNamespace>;
 
 // `subsystem_nqn` may be kDiscoveryNqn.
 Bytes make_controller_page(const Catalog& catalog, std::string_view subsystem_nqn, uint16_t controller_id);
@@ -30,7 +32,7 @@ Bytes make_active_namespace_page(const NamespaceMap& namespaces, uint32_t after_
 
 Bytes make_health_log(bool has_temperature_warning);
 Bytes make_firmware_log();
-Bytes make_changed_namespace_log(const std::set<VolumeId>& changed_ids);
+Bytes make_changed_namespace_log(const std::set<NamespaceId>& changed_ids);
 // `states` is indexed by shard.
 Bytes make_ana_log(std::span<const AnaState> states, const NamespaceMap& namespaces, uint64_t change_count);
 // In the extended format.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/namespace_ids.h"
 #include "catalog/persistent_reservation_edits.h"
 #include "common/mutation.h"
 #include "frontend/nvme/pages.h"
@@ -43,7 +44,10 @@ std::optional<ReservationCommand> parse_command(const ReservationRequest& reques
     }
     const bool has_valid_type =
         command.type != ReservationType::kNone && command.type <= ReservationType::kExclusiveAccessAllRegistrants;
-    if (command.ignores_current_key || (!has_valid_type && *action != ReservationAction::kClear)) return std::nullopt;
+    // A preemption uses the type only if it takes the reservation.
+    const bool needs_type = *action != ReservationAction::kClear &&
+                            (*action != ReservationAction::kPreempt || command.type != ReservationType::kNone);
+    if (command.ignores_current_key || (needs_type && !has_valid_type)) return std::nullopt;
     return command;
 }
 
@@ -54,9 +58,12 @@ CommandStatus get_command_status(ReservationOutcome outcome) {
                                                            : CommandStatus::kInternalError;
 }
 
-CommandStatus check_namespace(const Catalog& catalog, const ReservationRequest& request) {
-    const Volume* volume = catalog.find_namespace(request.command.namespace_id);
-    if (volume == nullptr || !catalog.is_volume_visible(*volume, request.host)) return CommandStatus::kInvalidNamespace;
+const Volume* find_command_volume(const Catalog& catalog, const ReservationRequest& request) {
+    return find_visible_namespace(catalog, catalog.resolve_host_access(request.host), request.command.namespace_id);
+}
+
+CommandStatus check_volume(const Volume* volume) {
+    if (volume == nullptr) return CommandStatus::kInvalidNamespace;
     return volume->is_snapshot() ? CommandStatus::kInvalidOpcode : CommandStatus::kSuccess;
 }
 
@@ -87,15 +94,29 @@ Task<ReservationReply> report_reservation(Executor& executor, VolumeService& ser
     const Result<CatalogSnapshot> catalog =
         co_await retry_while_unavailable(executor, request.deadline, [&service] { return service.read_catalog(); });
     if (!catalog.ok()) co_return {CommandStatus::kInternalPathError};
-    if (const CommandStatus status = check_namespace(**catalog, request); status != CommandStatus::kSuccess)
-        co_return {status};
-    co_await wait_for_enforcement(service, *catalog, command.namespace_id);
-    Bytes report = make_reservation_report(get_persistent_reservation(**catalog, command.namespace_id));
+    const Volume* volume = find_command_volume(**catalog, request);
+    if (const CommandStatus status = check_volume(volume); status != CommandStatus::kSuccess) co_return {status};
+    co_await wait_for_enforcement(service, *catalog, volume->id);
+    Bytes report = make_reservation_report(get_persistent_reservation(**catalog, volume->id));
     report.resize(command.data.length);
     co_return {.data = Buffer::copy_from(report)};
 }
 
-Task<CommandStatus> change_reservation(Executor& executor, VolumeService& service, ReservationRequest request) {
+// Returns nullopt, and changes nothing, if the volume's state differs from that in `proven_catalog`.
+std::optional<CommandStatus> apply_proven_command(Catalog& catalog, const Catalog& proven_catalog,
+                                                  const ReservationRequest& request,
+                                                  const ReservationCommand& command) {
+    const Volume* volume = find_command_volume(catalog, request);
+    if (const CommandStatus status = check_volume(volume); status != CommandStatus::kSuccess) return status;
+    const PersistentReservation& state = get_persistent_reservation(catalog, volume->id);
+    const bool is_applied = std::ranges::count(state.command_ids, command.id) > 0;
+    if (!is_applied && encode(state) != encode(get_persistent_reservation(proven_catalog, volume->id)))
+        return std::nullopt;
+    return get_command_status(apply_reservation_command(catalog, volume->id, command));
+}
+
+Task<CommandStatus> change_reservation(Executor& executor, VolumeService& service, ReservationRequest request,
+                                       AssociationProver prove_association) {
     const bool has_one_key = get_opcode(request.command) == IoOpcode::kReservationRelease;
     if (request.data.size() < (has_one_key ? sizeof(uint64_t) : sizeof(ReservationKeys)))
         co_return CommandStatus::kInvalidSglLength;
@@ -103,26 +124,32 @@ Task<CommandStatus> change_reservation(Executor& executor, VolumeService& servic
     if (!command) co_return CommandStatus::kInvalidField;
     request.data = {};  // The update runs on another thread.
 
-    const VolumeId volume = request.command.namespace_id;
-    const auto status = std::make_shared<CommandStatus>();
-    const CatalogUpdate update = [request, command = *command, volume, status](Catalog& edited) {
-        *status = check_namespace(edited, request);
-        if (*status == CommandStatus::kSuccess)
-            *status = get_command_status(apply_reservation_command(edited, volume, command));
-        return Status();
-    };
-    const Result<CatalogSnapshot> catalog =
-        co_await retry_while_unavailable(executor, request.deadline, [&] { return service.update_catalog(update); });
+    const auto status = std::make_shared<std::optional<CommandStatus>>();
+    Result<CatalogSnapshot> catalog = service.get_cached_catalog();
+    while (true) {
+        if (!co_await prove_association()) co_return CommandStatus::kInternalPathError;
+        const CatalogUpdate update = [request, command = *command, proven_catalog = *catalog, status](Catalog& edited) {
+            *status = apply_proven_command(edited, *proven_catalog, request, command);
+            return Status();
+        };
+        catalog = co_await retry_while_unavailable(executor, request.deadline,
+                                                   [&] { return service.update_catalog(update); });
+        if (!catalog.ok() || status->has_value()) break;
+        if (executor.get_time() >= request.deadline) co_return CommandStatus::kInternalPathError;
+    }
     if (!catalog.ok()) {
-        spdlog::warn("a reservation command of {:?} for volume id {} failed: {}", request.host.nqn, volume,
-                     get_message(catalog.status()));
+        spdlog::warn("a reservation command of {:?} for namespace {} failed: {}", request.host.nqn,
+                     request.command.namespace_id, get_message(catalog.status()));
         co_return absl::IsUnavailable(catalog.status()) ? CommandStatus::kInternalPathError
                                                         : CommandStatus::kInternalError;
     }
-    co_await wait_for_enforcement(service, *catalog, volume);
+    const Volume* volume = find_command_volume(**catalog, request);
+    if (volume == nullptr) co_return CommandStatus::kInvalidNamespace;
+    co_await wait_for_enforcement(service, *catalog, volume->id);
     if (*status == CommandStatus::kSuccess && command->action == ReservationAction::kPreempt)
-        spdlog::info("{:?} has preempted key {:#x} on volume id {}", request.host.nqn, command->argument_key, volume);
-    co_return *status;
+        spdlog::info("{:?} has preempted key {:#x} on volume id {}", request.host.nqn, command->argument_key,
+                     volume->id);
+    co_return **status;
 }
 
 }  // namespace
@@ -134,10 +161,10 @@ bool is_reservation_command(const Command& command) {
 }
 
 Task<ReservationReply> execute_reservation_command(Executor& executor, VolumeService& service,
-                                                   ReservationRequest request) {
+                                                   ReservationRequest request, AssociationProver prove_association) {
     if (get_opcode(request.command) == IoOpcode::kReservationReport)
         co_return co_await report_reservation(executor, service, std::move(request));
-    co_return {co_await change_reservation(executor, service, std::move(request))};
+    co_return {co_await change_reservation(executor, service, std::move(request), std::move(prove_association))};
 }
 
 }  // namespace vdarray::nvme

@@ -30,6 +30,13 @@ def is_acknowledged(association):
         return False
 
 
+def grant_volume(host, volume):
+    """Returns its namespace id."""
+    reply = admin_support.call_api("POST", f"/v1/hosts/{host}/grant", {"volumes": [volume["name"]]})
+    assert reply[0] == 200, reply
+    return reply[1]["namespace_ids"][volume["name"]]
+
+
 def revoke_old_host(volume, leader):
     reply = admin_support.call_api("POST", "/v1/hosts/old-host/revoke", {"volumes": [volume["name"]]}, leader["name"])
     assert reply[0] == 200, reply
@@ -47,11 +54,10 @@ def detect_fault():
         admin_support.wait_until_healthy()
         follower, leader = sorted(field.get_status()["controllers"], key=lambda node: node["is_leader"])
         volume = next(volume for volume in volumes if volume["owner"] == leader["name"])
-        field.run_cli("host", "grant", "new-host", volume["name"])
-        field.run_cli("host", "grant", "old-host", volume["name"])
+        new_id, old_id = grant_volume("new-host", volume), grant_volume("old-host", volume)
         with nvme_host.Association(follower["nvme_port"], subsystem_nqn, OLD_NQN) as old_path:
-            old_path.write_data(volume["id"], b"0" * 4096)
-            late_write = nvme_host.encode_write(volume["id"], b"O" * 4096)
+            old_path.write_data(old_id, b"0" * 4096)
+            late_write = nvme_host.encode_write(old_id, b"O" * 4096)
             if not is_paused:
                 revoke_old_host(volume, leader)
                 old_path.io_queue.sendall(late_write)
@@ -62,7 +68,7 @@ def detect_fault():
             resume_timer.start()  # For a revocation that waits for the follower.
             revoke_old_host(volume, leader)
             with nvme_host.Association(leader["nvme_port"], subsystem_nqn, NEW_NQN) as new_path:
-                new_path.write_data(volume["id"], b"N" * 4096)
+                new_path.write_data(new_id, b"N" * 4096)
                 if "--control" in sys.argv:
                     time.sleep(1)
                 try:
@@ -72,7 +78,7 @@ def detect_fault():
                 resume_timer.cancel()
                 admin_support.signal_node(follower["name"], signal.SIGCONT)
                 acknowledged_count += is_acknowledged(old_path)
-                overwritten_count += new_path.read_data(volume["id"], 4096, 0) != b"N" * 4096
+                overwritten_count += new_path.read_data(new_id, 4096, 0) != b"N" * 4096
         time.sleep(2)
     print(
         f"  of {attempt_count} writes sent after the revocation returned, {acknowledged_count} were acknowledged, and "

@@ -8,7 +8,7 @@ Expected: no write that was waiting when the revocation succeeded is applied. Wi
 import struct
 
 from clients_support import IS_CONTROL, run_cluster, run_main
-from nvme_host import Association, encode_write, get_subsystem_nqn, receive_exactly, receive_result
+from nvme_host import Association, encode_write, get_namespace_id, get_subsystem_nqn, receive_exactly, receive_result
 
 BLOCKS = {name: name.encode().ljust(4096, b".") for name in ("first", "second")}
 OTHER_VOLUMES = [f"volume-{index}" for index in range(4000)]
@@ -31,7 +31,7 @@ def detect_fault():
 
         cluster.run_cli("host", "revoke", "first", "data")
         cluster.run_cli("host", "grant", "second", "data")
-        second.write_data(volume_id, BLOCKS["second"])
+        second.write_data(get_namespace_id(cluster, "second", "data"), BLOCKS["second"])
         cluster.run_cli("host", "revoke", "second", "data")
         cluster.run_cli("host", "grant", "first", "data")
         for index in range(2 if IS_CONTROL else 3):

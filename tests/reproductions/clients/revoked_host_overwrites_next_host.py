@@ -9,7 +9,8 @@ the new host's data. With --control the volume has no limit, so nothing waits.
 import struct
 
 from clients_support import IS_CONTROL, run_cluster, run_main
-from nvme_host import READ_DATA, Association, encode_read, encode_write, get_subsystem_nqn, receive_exactly
+from nvme_host import (READ_DATA, Association, encode_read, encode_write, get_namespace_id, get_subsystem_nqn,
+                       receive_exactly)
 
 OLD_DATA, NEW_DATA = b"old host".ljust(4096), b"new host".ljust(4096)
 PAIR_COUNT = 10
@@ -48,10 +49,11 @@ def detect_fault():
 
         cluster.run_cli("host", "revoke", "old", "data")
         cluster.run_cli("host", "grant", "new", "data")
-        new_host.write_data(volume_id, NEW_DATA[:512] * 8)
+        namespace_id = get_namespace_id(cluster, "new", "data")
+        new_host.write_data(namespace_id, NEW_DATA[:512] * 8)
 
         disclosed_count = sum(b"new host" in block for block in receive_read_data(old_host.io_queue, 2 * PAIR_COUNT))
-        sector = new_host.read_data(volume_id, 512, 0)
+        sector = new_host.read_data(namespace_id, 512, 0)
         print(
             f"{disclosed_count} reads of the revoked host returned the new host's data; "
             f"the new host reads {sector.strip()}"

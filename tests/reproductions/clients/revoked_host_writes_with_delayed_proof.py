@@ -9,7 +9,7 @@ Expected: the block keeps the new host's data. With --control the old host answe
 import time
 
 from clients_support import IS_CONTROL, run_cluster, run_main
-from nvme_host import Association, encode_write, get_subsystem_nqn, receive_exactly, receive_result
+from nvme_host import Association, encode_write, get_namespace_id, get_subsystem_nqn, receive_exactly, receive_result
 
 
 def connect_host(cluster, name, controller):
@@ -37,11 +37,12 @@ def detect_fault():
             answer_notice(old_host)
         cluster.run_cli("host", "revoke", "old", "data")
         new_host = connect_host(cluster, "new", controller=1)
-        new_host.write_data(volume_id, b"n" * 4096)
+        namespace_id = get_namespace_id(cluster, "new", "data")
+        new_host.write_data(namespace_id, b"n" * 4096)
         time.sleep(2)
         if not IS_CONTROL:
             answer_notice(old_host)
-        block = new_host.read_data(volume_id, 4096, 0)
+        block = new_host.read_data(namespace_id, 4096, 0)
         print(f"the new host wrote b'nnnn', and reads {block[:4]}")
         return block != b"n" * 4096
 

@@ -13,7 +13,7 @@ import struct
 import sys
 
 from clients_support import IS_CONTROL, run_cluster, run_main
-from nvme_host import Association, encode_write, get_subsystem_nqn, receive_exactly, receive_result
+from nvme_host import Association, encode_write, get_namespace_id, get_subsystem_nqn, receive_exactly, receive_result
 
 BLOCKS = {name: name.encode().ljust(16384, b".") for name in ("first", "second")}
 WAITS_FOR_PROOF = "--proof" in sys.argv
@@ -53,7 +53,7 @@ def detect_fault():
 
         cluster.run_cli("host", "revoke", "first", "data")
         cluster.run_cli("host", "grant", "second", "data")
-        second.write_data(volume_id, BLOCKS["second"])
+        second.write_data(get_namespace_id(cluster, "second", "data"), BLOCKS["second"])
         cluster.run_cli("host", "revoke", "second", "data")
         if not IS_CONTROL:
             cluster.run_cli("host", "grant", "first", "data")

@@ -5,7 +5,6 @@ Trigger: a volume of the leader is revoked and granted again through the admin A
 
 Expected: the write succeeds, because it began under the new grant. With --control the follower is not paused.
 """
-# expected-failure: non-strict
 import json
 import struct
 import time
@@ -24,7 +23,8 @@ def change_grant(cluster, controller, headers, verb, volume_name):
     body = json.dumps({"volumes": [volume_name]}).encode()
     for _ in range(10):
         try:
-            return harness.HTTP_OPENER.open(urllib.request.Request(url, body, headers), timeout=30).close()
+            with harness.HTTP_OPENER.open(urllib.request.Request(url, body, headers), timeout=30) as response:
+                return json.load(response)
         except urllib.error.HTTPError as error:
             assert error.code == 412, error.read()
             headers["Base-Catalog-Version"] += 1
@@ -32,21 +32,23 @@ def change_grant(cluster, controller, headers, verb, volume_name):
 
 
 def detect_fault():
-    with run_cluster() as cluster:
+    with run_cluster({"array.failure_timeout": "30s"}) as cluster:
         leader_index = 0 if "leading view" in cluster.read_log("controller-0") else 1
         follower = harness.CONTROLLERS[1 - leader_index]
         volume = create_volume_on_each_controller(cluster)[leader_index]
         cluster.run_cli("host", "add", "db1", "--nqn", nvme_host.HOST_NQN)
         cluster.run_cli("host", "grant", "db1", volume["name"])
         association, statuses = nvme_host.create_association(cluster, follower), []
+        namespace_id = volume["id"]
         for _ in range(TRIAL_COUNT):
-            association.write_data(volume["id"], BLOCK)
+            association.write_data(namespace_id, BLOCK)
             headers = cluster.make_api_headers(leader_index)
             if not IS_CONTROL:
                 cluster.pause_nodes(follower)
             for verb in ("revoke", "grant"):
-                change_grant(cluster, leader_index, headers, verb, volume["name"])
-            association.io_queue.sendall(nvme_host.encode_write(volume["id"], BLOCK))
+                host = change_grant(cluster, leader_index, headers, verb, volume["name"])
+            namespace_id = host["namespace_ids"][volume["name"]]
+            association.io_queue.sendall(nvme_host.encode_write(namespace_id, BLOCK))
             cluster.resume_nodes(follower)
             statuses.append(struct.unpack("<22xH", nvme_host.receive_exactly(association.io_queue, 24))[0])
             time.sleep(1)

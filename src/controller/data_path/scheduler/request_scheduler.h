@@ -30,6 +30,11 @@ public:
 
     void set_volume_limits(const Catalog& catalog);
     bool has_volume_limit(VolumeId volume) const { return limits_.has_volume_limit(volume); }
+    // See VolumeService.
+    void exempt_waiting_requests(VolumeId volume) {
+        if (has_volume_limit(volume) && next_arrival_number_ > 0)
+            limits_.exempt_requests(volume, next_arrival_number_ - 1);
+    }
     // Counts those with waiting or open pieces.
     size_t get_flow_count() const { return active_flow_count_; }
     auto count_throttled_requests() const { return limits_.count_throttled_requests(); }
