@@ -196,6 +196,22 @@ TEST_F(BucketSelectionTest, VerificationCountsNoStripOfASourceThatCanBeDeleted) 
     }
 }
 
+// A root records too few timelines to join the two restore points, although the array has no fork.
+TEST_F(BucketSelectionTest, ExpectedFailureReplicaIsUnambiguousAfterManyHoldsWithoutACopy) {
+    copy_to_replica();
+    for (int count = 0; count < 125; ++count) {
+        update_catalog([&](Catalog& catalog) {
+            return add_hold(catalog, context.client.random.generate_id(), "hourly", get_time_ms());
+        });
+        ASSERT_TRUE(context.wait_until(
+            [&] { return array.get_catalog()->holds.size() == 1 && !array.get_catalog()->has_pending_hold(); }, 1min));
+        update_catalog([](Catalog& catalog) { return release_hold(catalog, "hourly"); });
+        ASSERT_TRUE(context.wait_until([&] { return array.get_catalog()->holds.empty(); }, 1min));
+    }
+    copy_to_replica();
+    EXPECT_THAT(inspect_bucket({.bucket = "replica"}).status().ToString(), HasSubstr("ambiguous"));
+}
+
 TEST_F(BucketSelectionTest, MissingDataOfARecoverableVolumeIsNamed) {
     write_volume("v0");
     update_catalog([&](Catalog& catalog) {

@@ -173,5 +173,14 @@ TEST_F(RestoredCredentialsTest, SurvivingNbdClientCannotReconnectToAReplacement)
     EXPECT_FALSE(is_session_outdated(catalog, "v0", make_session(catalog, "web")));
 }
 
+TEST_F(RestoredCredentialsTest, NoGrantOfAReplacementHasANamespaceIdOfItsSource) {
+    update_catalog([](Catalog& catalog) { return set_grants(catalog, "db", {"blank"}, /*is_granted=*/true); });
+    const VolumeId first_unused_id = array.get_catalog()->next_volume_id;
+    Catalog catalog = restore_hold().catalog;
+    ASSERT_EQ(set_grants(catalog, "db", {"blank"}, /*is_granted=*/true), Status());
+    const auto is_new = testing::Pair(testing::_, testing::Ge(first_unused_id));
+    EXPECT_THAT(catalog.hosts.at("db").namespace_ids, ElementsAre(is_new, is_new));
+}
+
 }  // namespace
 }  // namespace vdarray
