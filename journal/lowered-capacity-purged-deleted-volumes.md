@@ -7,6 +7,8 @@
   no purge. Otherwise writes to the full array wait, and `status` names the cause.
 - **Rejected.** A threshold on the stored fraction: write buffers overfill a small pool as much, and a value that is 30% too low stays below
   it.
+- **Failed attempt.** Judging the lower capacity by the figure that a purge uses, a lower bound, accepted it after a restore onto
+  smaller drives, while the maps were loading. The acceptance needs an upper bound.
 - **Cost.** One catalog update after a deletion if no other deleted volume exists. Before finalization, only the comparison between drives
   applies.
 - **Tests.** `DeletionServiceTest.LowerCapacityOfAllDrivesPurgesNoVolume`.

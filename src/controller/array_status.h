@@ -85,7 +85,8 @@ struct ShardStatus {
     uint64_t plaintext_bytes = 0;       // In segments and unflushed records.
     bool is_plaintext_removed = false;  // From the bucket too, except for holds.
 
-    bool has_local_checkpoint = false;  // Always false from release 0.6.
+    bool has_local_checkpoint = false;   // Always false from release 0.6.
+    bool are_volumes_uncounted = false;  // See StoreStatus. Likewise.
 
     // If true, the bucket can lack strips that no drive reports as absent.
     bool has_upload_backlog() const { return has_local_checkpoint || unuploaded_bytes > 0; }
@@ -98,7 +99,7 @@ struct ShardStatus {
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
                           holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
                           snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots, vacated_slot_mask,
-                          replica, unuploaded_bytes, has_local_checkpoint)
+                          replica, unuploaded_bytes, has_local_checkpoint, are_volumes_uncounted)
 };
 
 struct ControllerStatus {

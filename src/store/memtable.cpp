@@ -72,6 +72,7 @@ uint64_t Memtable::index_record(const RecordHeader& header) {
     }
     highest_branch_ = std::max(highest_branch_, header.branch);
     if (header.operation == Operation::kDropVolume) dropped_families_.insert(get_first_branch_family(header.branch));
+    if (header.operation == Operation::kZeroRange) discarded_bytes_ += header.length;
     const VolumeRange range = get_record_range(header);
     if (range.length == 0) return size;
     if (header.is_write()) {

@@ -56,6 +56,8 @@ public:
     Generation get_next_generation() const { return std::max(generation_, marker_generation_); }
     BranchId get_highest_branch() const { return highest_branch_; }
     const std::set<FamilyId>& get_dropped_families() const { return dropped_families_; }
+    // The sum of the lengths of its Operation::kZeroRange records.
+    uint64_t get_discarded_bytes() const { return discarded_bytes_; }
 
     bool has_records() const { return !record_chunks_.empty(); }
     RecordChunks evict_records() { return std::exchange(record_chunks_, {}); }
@@ -138,6 +140,7 @@ private:
     Generation marker_generation_ = 0;
     BranchId highest_branch_ = kNoBranch;
     std::set<FamilyId> dropped_families_;
+    uint64_t discarded_bytes_ = 0;
 };
 
 }  // namespace vdarray

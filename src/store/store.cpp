@@ -40,8 +40,6 @@ public:
                          record.header.sequence, applied_sequence_);
         ++applied_sequence_;
         replay_.record_overwrite(record.header);
-        if (record.header.operation == Operation::kDropVolume)
-            volume_usage_.record_drop(get_first_branch_family(record.header.branch));
         buffer_.add_record(std::move(record));
         if (manifest_.is_capture_pending(applied_sequence_)) buffer_.end_active_memtable();
     }
@@ -111,7 +109,8 @@ public:
                            .volumes = volume_usage_.get_usages(),
                            .snapshot_bytes = volume_usage_.get_snapshot_bytes()};
         status.usage.unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes();
-        status.usage.released_bytes = volume_usage_.get_released_bytes() + volume_usage_.get_dropped_bytes();
+        status.usage.released_bytes = estimate_released_bytes(status.usage.live_bytes);
+        status.are_volumes_uncounted = !volume_usage_.has_scanned();
         status.usage.outage_bytes = buffer_.get_outage_bytes();
         status.usage.deferred_bytes = buffer_.get_size() - buffer_.get_flushable_size();
         status.unuploaded_bytes = flusher_.get_local_bytes();
@@ -127,6 +126,20 @@ public:
     }
 
 private:
+    // A purge is final, so this errs on the high side, and does not depend on what an earlier owner knew.
+    uint64_t estimate_released_bytes(uint64_t live_bytes) const {
+        if (!replay_.has_all_headers()) return live_bytes;
+        std::set<FamilyId> dropped_families;
+        uint64_t discarded_bytes = 0;
+        for (const auto& memtable : buffer_.get_memtables()) {
+            dropped_families.insert(memtable->get_dropped_families().begin(), memtable->get_dropped_families().end());
+            discarded_bytes += std::min(live_bytes, memtable->get_discarded_bytes());
+        }
+        return std::min(
+            live_bytes,
+            discarded_bytes + volume_usage_.estimate_max_released_bytes(dropped_families).value_or(live_bytes));
+    }
+
     // The publisher learns of a lost write only after a flush and a scan of the map.
     ShardRedundancy get_redundancy() const {
         ShardRedundancy redundancy = publisher_.get_redundancy();

@@ -85,6 +85,7 @@ struct StoreStatus {
     ShardRedundancy redundancy;
     uint64_t plaintext_bytes = 0;  // The size of the segments that have a plaintext block, live or not.
     bool has_local_checkpoint = false;
+    bool are_volumes_uncounted = false;  // This owner has yet to scan the map, so `volumes` can be far out of date.
 };
 
 // The references outlive the store and its background tasks, except `log`, which outlives only the store.

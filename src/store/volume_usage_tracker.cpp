@@ -98,15 +98,31 @@ uint64_t VolumeUsageTracker::get_released_bytes() const {
     return total > 0 && is_base_run_adopted() ? total : 0;
 }
 
-uint64_t VolumeUsageTracker::get_dropped_bytes() const {
+std::optional<uint64_t> VolumeUsageTracker::estimate_max_released_bytes(
+    const std::set<FamilyId>& unflushed_drops) const {
+    if (!manifest_.is_loaded() || !is_base_run_adopted()) return std::nullopt;
+    const RunList& runs = *manifest_.get_runs();
+    std::map<FamilyId, uint64_t> discarded_sizes;
+    std::set<FamilyId> dropped_families = unflushed_drops;
+    for (const RunPointer& run : runs) {
+        if (run == runs.back() || !run->is_upper()) continue;
+        for (const VolumeUsage& usage : run->footer.volumes) {
+            if (usage.is_dropped) dropped_families.insert(usage.get_family());
+            if (usage.tombstone_block_count > 0)
+                discarded_sizes[usage.get_family()] += usage.tombstone_block_count * kBlockSize;
+        }
+    }
     uint64_t total = 0;
-    for (const auto& [family, size] : dropped_bytes_) total += size;
-    return total > 0 && is_base_run_adopted() ? total : 0;
-}
-
-void VolumeUsageTracker::record_drop(FamilyId family) {
-    if (const auto count = volumes_.find(family); count != volumes_.end())
-        dropped_bytes_.emplace(family, count->second.usage.stored_bytes);
+    for (const VolumeUsage& base : runs.back()->footer.volumes) {
+        const FamilyId family = base.get_family();
+        uint64_t size = dropped_families.contains(family) ? base.stored_bytes : 0;
+        if (const auto discarded = discarded_sizes.find(family); discarded != discarded_sizes.end())
+            size += discarded->second;
+        if (const auto count = volumes_.find(family); count != volumes_.end())
+            size += count->second.is_release_unknown ? base.stored_bytes : count->second.released_bytes;
+        total += std::min(size, base.stored_bytes);
+    }
+    return total;
 }
 
 void VolumeUsageTracker::set_pool_space(const PoolSpace& pool) {
@@ -144,10 +160,6 @@ void VolumeUsageTracker::adopt_base_run() {
             count.released_bytes = 0;
             count.have_datasets_changed = false;
         }
-        std::erase_if(dropped_bytes_, [&](const auto& entry) {
-            return runs.empty() || find_volume_usage(runs.back()->footer.volumes, entry.first).block_count == 0 ||
-                   jobs_.get_version_tree()->get_family_datasets(entry.first).get_count() > 0;
-        });
     }
     if (runs.empty()) return;
     base_run_address_ = runs.back()->reference.address;
@@ -167,7 +179,7 @@ void VolumeUsageTracker::adopt_base_run() {
         if (is_new || (!has_other_datasets && count.changed_block_count < known.changed_block_count)) {
             known = std::move(count);
         }
-        if (has_other_datasets) known.needs_scan = known.have_datasets_changed = true;
+        if (has_other_datasets) known.needs_scan = known.have_datasets_changed = known.is_release_unknown = true;
     }
 }
 
@@ -196,10 +208,17 @@ Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_dataset_scan_due) {
         ranges.push_back({make_block_key(volume, 0), make_end_key(volume)});
     }
     if (needs_full_scan_) ranges = {kAllKeys};
+    has_scanned_ |= ranges.empty();
     if (ranges.empty()) co_return;
     const std::shared_ptr<const RunList> runs = manifest_.get_runs();
     Result<BlockCounts> counts = co_await jobs_.run_job(
         [runs, ranges](const JobContext& context) { return count_blocks(context, *runs, ranges); });
+    // Damage must not keep the counts unknown for ever.
+    if (counts.ok() || runs == manifest_.get_runs()) {
+        has_scanned_ = true;
+        for (const auto& [volume, count] : changed_block_counts)
+            volumes_[volume].is_release_unknown &= volumes_[volume].needs_scan;
+    }
     // A merge may have replaced the runs and deleted their segments. Reads and merges report real damage.
     if (!counts.ok()) {
         for (const auto& [volume, count] : changed_block_counts) volumes_[volume].changed_block_count += count;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/manifest.h"
 
 namespace vdarray {
@@ -14,11 +16,13 @@ public:
     std::vector<VolumeUsage> get_usages() const;
     std::vector<SnapshotUsage> get_snapshot_usages() const;
     uint64_t get_snapshot_bytes() const;
-    // These two add up to SpaceUsage::released_bytes. The second is of the dropped families.
+    // False until the first scan has applied the upper runs to the counts of the base run.
+    bool has_scanned() const { return has_scanned_; }
+    // What the scans have found that the next pass frees, because its datasets are removed.
     uint64_t get_released_bytes() const;
-    uint64_t get_dropped_bytes() const;
-    // Call for each Operation::kDropVolume.
-    void record_drop(FamilyId family);
+    // Adds all that flushed discards and drops, `unflushed_drops` and unscanned removals can free. Gives nullopt until
+    // the base run is loaded.
+    std::optional<uint64_t> estimate_max_released_bytes(const std::set<FamilyId>& unflushed_drops) const;
     void set_pool_space(const PoolSpace& pool);
 
 private:
@@ -32,6 +36,7 @@ private:
         bool needs_scan = false;             // Although `usage` may be current.
         bool have_datasets_changed = false;  // Since the base run was written.
         uint64_t released_bytes = 0;
+        bool is_release_unknown = false;  // Its datasets differ from those of the base run, and no scan has followed.
     };
 
     bool has_full_volume(FamilyId family, const VolumeCount& count) const;
@@ -43,10 +48,10 @@ private:
 
     JobRunner& jobs_;
     Manifest& manifest_;
-    std::map<FamilyId, VolumeCount> volumes_;     // By family.
-    std::map<FamilyId, uint64_t> dropped_bytes_;  // By family, until a pass has freed them.
+    std::map<FamilyId, VolumeCount> volumes_;  // By family.
     std::optional<ChunkAddress> base_run_address_;
     bool needs_full_scan_ = false;  // A run of format version 1 does not list its volumes.
+    bool has_scanned_ = false;
     bool is_pool_nearly_full_ = false;
     std::vector<VolumeId> full_volumes_;  // See PoolSpace.
     TaskScope scope_;

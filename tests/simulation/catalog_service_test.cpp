@@ -149,6 +149,27 @@ TEST(DeletionServiceTest, FullArrayRefusesWritesAndKeepsALockedVolume) {
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }
 
+TEST(DeletionServiceTest, DiscardPassesAWriteThatWaitsForAPurge) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 2 * kMiB);
+        const VolumeId id = create_volume(script, "deleted");
+        create_volume(script, "full");
+        const std::unique_ptr<BlockClient> client = connect_client(script, "full");
+        for (uint64_t offset = 0; try_write_random_data(script, *client, offset); offset += kMaxRecordPayload)
+            script.wait_for(1s);
+        script.set_bucket_reachable(false);
+        delete_volume(script, id);
+        script.wait_for(1s);
+        RunContext& context = script.context;
+        const BlockRequest write{BlockOperation::kWrite, 32 * kMiB, kBlockSize, make_random_buffer(kBlockSize, 1)};
+        ASSERT_FALSE(context.try_run_task(execute_request(*client, write), 1s));
+        EXPECT_TRUE(context.try_run_task(execute_request(*client, {BlockOperation::kZero, 0, 4 * kMiB}), 1s));
+        script.set_bucket_reachable(true);
+        script.wait_for(20s);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
 TEST(DeletionServiceTest, StalledShardDelaysNoPurgeOfAnotherShard) {
     const auto steps = [](Script& script) {
         std::map<size_t, VolumeId> ids;  // By drive group.

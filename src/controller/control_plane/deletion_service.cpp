@@ -109,7 +109,8 @@ public:
 
             const PoolSpace pool = collector_.get_pool_space();
             const uint64_t needed_bytes = get_bytes_to_purge(pool);
-            if (needed_bytes > 0 && !is_capacity_lowered(*catalog, drives_.get_statuses(), pool)) {
+            if (needed_bytes > 0 && are_sizes_known(*catalog) &&
+                !is_capacity_lowered(*catalog, drives_.get_statuses(), pool)) {
                 const std::vector<VolumeId> ids = select_volumes_to_purge(
                     *catalog, needed_bytes, min_purge_count, std::bind_front(&DeletionService::get_used_bytes, this),
                     executor_.get_unix_time_ms());
@@ -150,16 +151,28 @@ private:
         volumes_dropped_.notify_all();
     }
 
+    // An owner that is loading its map reports released bytes, and no unmerged ones.
+    bool is_certainly_below_threshold() const {
+        const PoolSpace pool = collector_.get_pool_space();
+        return collector_.has_usage_of_all_shards() && pool.usage.released_bytes == 0 &&
+               get_max_live_fraction(pool) * pool.capacity_bytes <= get_purge_threshold_bytes(pool);
+    }
+
     // Accepts a lower capacity only if it requires no purge.
     Task<> record_drive_capacity() {
         const CatalogSnapshot catalog = catalog_.get_snapshot();
         if (catalog->feature_version < kSecondFeatureVersion || catalog->recoverable_volumes.empty()) co_return;
         const DriveCapacity capacity = get_drive_capacity(drives_.get_statuses());
         if (!capacity.is_complete || capacity.size_bytes == catalog->drive_capacity_bytes) co_return;
-        if (capacity.size_bytes < catalog->drive_capacity_bytes &&
-            (!collector_.has_usage_of_all_shards() || get_bytes_to_purge(collector_.get_pool_space()) > 0))
-            co_return;
+        if (capacity.size_bytes < catalog->drive_capacity_bytes && !is_certainly_below_threshold()) co_return;
         co_await try_update([capacity](Catalog& updated) { updated.drive_capacity_bytes = capacity.size_bytes; });
+    }
+
+    // An unknown size would count as 0, and so add the next volume to a purge.
+    bool are_sizes_known(const Catalog& catalog) const {
+        return std::ranges::all_of(catalog.recoverable_volumes, [this](const RecoverableVolume& deleted) {
+            return collector_.has_volume_usages(deleted.volume.shard);
+        });
     }
 
     uint64_t get_used_bytes(const Volume& volume) const {

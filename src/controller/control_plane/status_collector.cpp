@@ -183,7 +183,7 @@ void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
     for (const ShardStatus& shard : shards) {
         if (!shard.owner) continue;
         shard_usages_[shard.shard] = shard.usage;
-        volume_usages_[shard.shard] = shard.volumes;
+        if (!shard.are_volumes_uncounted) volume_usages_[shard.shard] = shard.volumes;
     }
 }
 
@@ -199,7 +199,7 @@ PoolSpace StatusCollector::get_pool_space() const {
 }
 
 bool StatusCollector::has_usage_of_all_shards() const {
-    return catalog_ && shard_usages_.size() - shard_usages_.count(kCatalogShard) >= catalog_->shard_count;
+    return catalog_ && volume_usages_.size() - volume_usages_.count(kCatalogShard) >= catalog_->shard_count;
 }
 
 std::vector<VolumeId> StatusCollector::list_full_volumes(uint64_t capacity_bytes) const {

@@ -32,7 +32,9 @@ public:
     const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
     // For a shard that is between owners, from the report of the last one.
     Duration estimate_restore_point_age(ShardId shard) const;
+    // These two refer to the last report of an owner that had counted the volumes.
     VolumeUsage get_volume_usage(ShardId shard, VolumeId volume) const;
+    bool has_volume_usages(ShardId shard) const { return volume_usages_.contains(shard); }
     PoolSpace get_pool_space() const;
     // False until the result of get_pool_space() includes every shard.
     bool has_usage_of_all_shards() const;

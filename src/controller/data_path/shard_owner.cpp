@@ -240,9 +240,8 @@ void ShardOwner::admit_waiting_pieces() {
     if (!waiting_pieces_.has_ready_pieces()) return;
     // Writes that wait for space must not block the records that free it.
     if (is_waiting_for_space()) {
-        waiting_pieces_.admit_pieces_out_of_order([this](Piece& piece) {
-            return piece.request.operation == IoOperation::kDropVolume && try_to_admit(piece);
-        });
+        waiting_pieces_.admit_pieces_out_of_order(
+            [this](Piece& piece) { return piece.request.operation != IoOperation::kWrite && try_to_admit(piece); });
     }
     waiting_pieces_.admit_pieces([this](Piece& piece) { return try_to_admit(piece); });
     if (!waiting_pieces_.has_ready_pieces() || admission_timer_.is_pending()) return;
@@ -585,7 +584,8 @@ ShardStatus ShardOwner::get_status() const {
                                                             ? store.usage.unflushed_bytes + store.unuploaded_bytes
                                                             : 0),
             .is_plaintext_removed = plaintext_removal_ == PlaintextRemoval::kComplete,
-            .has_local_checkpoint = store.has_local_checkpoint};
+            .has_local_checkpoint = store.has_local_checkpoint,
+            .are_volumes_uncounted = store.are_volumes_uncounted};
 }
 
 }  // namespace vdarray

@@ -30,5 +30,51 @@ TEST_F(VolumeUsageTest, LargeVolumeAtItsQuotaIsCountedAfterASmallDiscard) {
     EXPECT_EQ(get_block_count(), kBlockCount - 1);
 }
 
+// No pass can end, so the live bytes stay as they were before the discard or the drop.
+class ReleasedBytesTest : public StoreFixture, public testing::WithParamInterface<std::tuple<Operation, bool>> {};
+
+TEST_P(ReleasedBytesTest, EveryOwnerReportsWhatTheNextPassCanFree) {
+    constexpr uint64_t kBlockCount = 500;
+    const auto [operation, is_flushed] = GetParam();
+    start_store({.flush_age = 1h});
+    write_blocks(0, kBlockCount);
+    for (uint64_t index = 0; index < kBlockCount; ++index)
+        harness->write(kVolume + 1, index * kBlockSize, make_random_buffer(kBlockSize, index + 1));
+    harness->flush_records();
+    simulation.run_for(10s);
+    const uint64_t live_bytes = get_usage().live_bytes;
+    ASSERT_GT(live_bytes, 2 * kBlockCount * kBlockSize);
+    ASSERT_EQ(get_usage().released_bytes, 0);
+
+    harness->pool_space = PoolSpace();  // Without a capacity, no pass starts.
+    simulation.run_for(1s);
+    harness->apply_record(operation, kVolume, 0, operation == Operation::kZeroRange ? kBlockCount * kBlockSize : 0);
+    if (is_flushed) harness->flush_records();
+    for (int owner_index = 0; owner_index < 2; ++owner_index) {
+        for (int count = 0; count < 5000; ++count, simulation.run_for(1ms)) {
+            ASSERT_EQ(get_usage().live_bytes, live_bytes);
+            ASSERT_GE(get_usage().released_bytes, kBlockCount * kBlockSize) << "owner_index=" << owner_index;
+        }
+        EXPECT_LT(get_usage().released_bytes, 0.6 * live_bytes);
+        harness->crash_owners();
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Operations, ReleasedBytesTest,
+                         testing::Combine(testing::Values(Operation::kZeroRange, Operation::kDropVolume),
+                                          testing::Bool()));
+
+TEST_F(VolumeUsageTest, NewOwnerMarksTheCountsOfTheLastPassAsUncounted) {
+    start_store();
+    write_blocks(0, 1000);
+    harness->flush_records();
+    simulation.run_for(10s);
+    discard_blocks(0, 1);
+    harness->flush_records();
+    harness->crash_owners();
+    ASSERT_TRUE(simulation.run_until([this] { return !get_store().get_status().are_volumes_uncounted; }));
+    EXPECT_EQ(find_volume_usage(get_store().get_status().volumes, kVolume).block_count, 999);
+}
+
 }  // namespace
 }  // namespace vdarray
