@@ -28,7 +28,6 @@ LocalSegments::LocalSegments(const Runtime& runtime, const Config& config, Uploa
     : runtime_(runtime),
       config_(config),
       progress_(progress),
-      links_(kMaxDriveCount),
       store_latencies_(runtime.executor, kMaxDriveCount),
       upload_latencies_(runtime.executor, kMaxDriveCount),
       outage_attempt_throttle_(kOutageAttemptInterval) {}
@@ -36,24 +35,28 @@ LocalSegments::LocalSegments(const Runtime& runtime, const Config& config, Uploa
 Task<> LocalSegments::connect_drives(const SegmentKeys& keys) {
     const size_t drive_count =
         std::max(config_.drives.size(), runtime_.directory != nullptr ? runtime_.directory->get_drive_count() : 0);
+    const std::array link_sets{&store_links_, &query_links_, &read_links_};
     for (const StripKey& key : keys) {
-        if (key.drive >= drive_count || links_[key.drive]) continue;
-        links_[key.drive] = std::make_unique<DriveLink>(runtime_, config_, key.drive, TrafficClass::kBulk);
+        if (key.drive >= drive_count || store_links_[key.drive]) continue;
+        for (DriveLinks* links : link_sets)
+            (*links)[key.drive] = std::make_unique<DriveLink>(runtime_, config_, key.drive, TrafficClass::kBulk);
         connect_deadline_ = runtime_.executor.get_time() + kConnectTimeout;
     }
-    const auto is_connecting = [this](const StripKey& key) {
-        return links_[key.drive] && !links_[key.drive]->is_connected();
+    const auto is_connecting = [&](const StripKey& key) {
+        return std::ranges::any_of(link_sets, [&](const DriveLinks* links) {
+            return (*links)[key.drive] && !(*links)[key.drive]->is_connected();
+        });
     };
     while (runtime_.executor.get_time() < connect_deadline_ && std::ranges::any_of(keys, is_connecting))
         co_await sleep_for(kConnectCheckInterval);
 }
 
 template <typename Request>
-Task<std::optional<Buffer>> LocalSegments::call_drive(size_t drive, Request request, Buffer attachment,
+Task<std::optional<Buffer>> LocalSegments::call_drive(DriveLink* link, Request request, Buffer attachment,
                                                       uint64_t transfer_size, Promise<bool> outcome) {
-    if (!links_[drive] || links_[drive]->get_state() == DriveLink::State::kUnavailable) co_return std::nullopt;
+    if (link == nullptr || link->get_state() == DriveLink::State::kUnavailable) co_return std::nullopt;
     std::optional<Buffer> result;
-    DriveCall call(*links_[drive], request, std::move(attachment), transfer_size, [&](std::optional<Buffer> reply) {
+    DriveCall call(*link, request, std::move(attachment), transfer_size, [&](std::optional<Buffer> reply) {
         result = std::move(reply);
         outcome.set_value(true);
     });
@@ -63,12 +66,12 @@ Task<std::optional<Buffer>> LocalSegments::call_drive(size_t drive, Request requ
 }
 
 template <typename Request>
-Task<std::optional<Buffer>> LocalSegments::call_drive(size_t drive, Request request, Buffer attachment,
+Task<std::optional<Buffer>> LocalSegments::call_drive(DriveLink* link, Request request, Buffer attachment,
                                                       uint64_t transfer_size, Duration timeout) {
     const Promise<bool> outcome;
     Timer timer(runtime_.executor);
     timer.start(timeout, [outcome] { outcome.set_value(false); });
-    co_return co_await call_drive(drive, std::move(request), std::move(attachment), transfer_size, outcome);
+    co_return co_await call_drive(link, std::move(request), std::move(attachment), transfer_size, outcome);
 }
 
 Task<bool> LocalSegments::store_strips(const SegmentKeys& keys, const SegmentData::Strips& strips, bool may_be_stored) {
@@ -91,15 +94,18 @@ Task<bool> LocalSegments::store_strip(StripKey key, Buffer strip, bool may_be_st
     bool must_send = !may_be_stored;
     if (may_be_stored) {
         const QueryStrips query{{key}};
-        const std::optional<Buffer> body = co_await call_drive(key.drive, query, {}, 0, query_outcome);
+        const std::optional<Buffer> body =
+            co_await call_drive(store_links_[key.drive].get(), query, {}, 0, query_outcome);
         is_stored = body && decode<QueryStrips::Reply>(*body).value_or(QueryStrips::Reply()).sizes ==
                                 std::vector{static_cast<uint32_t>(strip.size())};
         must_send = body && !is_stored;
-    } else if (links_[key.drive] && links_[key.drive]->get_state() == DriveLink::State::kSlow) {
+    } else if (store_links_[key.drive] && store_links_[key.drive]->get_state() == DriveLink::State::kSlow) {
         store_outcome.set_value(false);  // The drive gets its strip, but delays no flush.
     }
     if (must_send)
-        is_stored = (co_await call_drive(key.drive, StoreStrip{key}, strip, strip.size(), store_outcome)).has_value();
+        is_stored =
+            (co_await call_drive(store_links_[key.drive].get(), StoreStrip{key}, strip, strip.size(), store_outcome))
+                .has_value();
     store_latencies_.record_latency(key.drive, deadline.get_elapsed_time());
     deadline.record_completion();
     co_return is_stored;
@@ -108,15 +114,16 @@ Task<bool> LocalSegments::store_strip(StripKey key, Buffer strip, bool may_be_st
 Task<> LocalSegments::send_offer(StripKey key, Buffer strip) {
     const SegmentKeys keys{key};
     co_await connect_drives(keys);
-    if (links_[key.drive] && links_[key.drive]->has_recovered())
-        co_await call_drive(key.drive, StoreStrip{key}, strip, strip.size(), kOfferTimeout);
+    if (store_links_[key.drive] && store_links_[key.drive]->has_recovered())
+        co_await call_drive(store_links_[key.drive].get(), StoreStrip{key}, strip, strip.size(), kOfferTimeout);
 }
 
-Task<std::vector<LocalSegments::StripPresence>> LocalSegments::query_strips(std::vector<SegmentKeys> segments) {
+Task<std::vector<LocalSegments::StripPresence>> LocalSegments::query_strips_on(const DriveLinks& links,
+                                                                               std::vector<SegmentKeys> segments) {
     std::vector<StripPresence> presences(segments.size());
     std::map<size_t, std::pair<QueryStrips, std::vector<StripPresence*>>> queries;
     for (size_t index = 0; index < segments.size(); ++index) {
-        if (!links_[segments[index].front().drive] || !links_[segments[index].back().drive] || index == 0)
+        if (!links[segments[index].front().drive] || !links[segments[index].back().drive] || index == 0)
             co_await connect_drives(segments[index]);
         for (const StripKey& key : segments[index]) {
             queries[key.drive].first.keys.push_back(key);
@@ -137,7 +144,7 @@ Task<std::vector<LocalSegments::StripPresence>> LocalSegments::query_strips(std:
                 presence.strip_size = std::max(presence.strip_size, reply->sizes[index]);
             }
         };
-        calls.push_back(forward_result(call_drive(drive, query.first, {}, 0, kQueryTimeout), add_reply));
+        calls.push_back(forward_result(call_drive(links[drive].get(), query.first, {}, 0, kQueryTimeout), add_reply));
     }
     co_await await_all(std::move(calls));
     co_return presences;
@@ -145,7 +152,7 @@ Task<std::vector<LocalSegments::StripPresence>> LocalSegments::query_strips(std:
 
 Task<Result<Buffer>> LocalSegments::read_strip(StripKey key, uint32_t size) {
     std::optional<Buffer> strip =
-        co_await call_drive(key.drive, ReadStrip{key, {{0, size}}}, {}, size, kTransferTimeout);
+        co_await call_drive(read_links_[key.drive].get(), ReadStrip{key, {{0, size}}}, {}, size, kTransferTimeout);
     if (!strip) co_return absl::UnavailableError("the drive did not deliver the strip");
     if (!is_valid_strip(*strip, key)) co_return absl::DataLossError("the local copy is absent or damaged");
     co_return *std::move(strip);
@@ -182,13 +189,15 @@ Task<Result<Buffer>> LocalSegments::recover_strip(StripKey key) {
 }
 
 Task<bool> LocalSegments::repair_segment(SegmentKeys keys) {
-    const StripPresence presence = (co_await query_strips(std::vector<SegmentKeys>(1, keys))).front();
+    // A strip that is still queued for its drive needs no repair.
+    const StripPresence presence = (co_await query_strips_on(store_links_, std::vector<SegmentKeys>(1, keys))).front();
     bool is_stored = false;
     for (size_t index = 0; index < keys.size(); ++index) {
         if (!presence.absent_strips[index]) continue;
         const Result<Buffer> strip = co_await recover_strip(keys[index]);
         if (!strip.ok()) break;
-        if (co_await call_drive(keys[index].drive, StoreStrip{keys[index]}, *strip, strip->size(), kTransferTimeout))
+        if (co_await call_drive(store_links_[keys[index].drive].get(), StoreStrip{keys[index]}, *strip, strip->size(),
+                                kTransferTimeout))
             is_stored = true;
     }
     co_return is_stored;
@@ -222,7 +231,7 @@ Task<> LocalSegments::upload_from_drive(StripKey key, Promise<bool> outcome) {
     for (Backoff backoff(runtime_.random);; co_await progress_.wait_for_recovery(backoff.get_next_delay())) {
         while (progress_.is_stalled() && !outage_attempt_throttle_.try_acquire(runtime_.executor.get_time()))
             co_await progress_.wait_for_recovery(kOutageAttemptInterval);
-        if (co_await call_drive(key.drive, UploadStrip{key}, {}, 0, Promise<bool>())) co_return;
+        if (co_await call_drive(query_links_[key.drive].get(), UploadStrip{key}, {}, 0, Promise<bool>())) co_return;
         outcome.set_value(false);
     }
 }

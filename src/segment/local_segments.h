@@ -33,7 +33,9 @@ public:
     // Sends a strip to its drive, unless that is overdue, and does not wait.
     void offer_strip(const StripKey& key, Buffer strip) { offers_.spawn(send_offer(key, std::move(strip))); }
     // Takes at most QueryStrips::kMaxKeyCount segments, and returns an element for each.
-    Task<std::vector<StripPresence>> query_strips(std::vector<SegmentKeys> segments);
+    Task<std::vector<StripPresence>> query_strips(std::vector<SegmentKeys> segments) {
+        return query_strips_on(query_links_, std::move(segments));
+    }
     // Rebuilds the strips that drives lack. Returns true if one was stored.
     Task<bool> repair_segment(SegmentKeys keys);
     // Returns true once the bucket has every strip. Returns false if the drives have lost one beyond parity, or could
@@ -42,12 +44,13 @@ public:
 
 private:
     Task<> connect_drives(const SegmentKeys& keys);
+    Task<std::vector<StripPresence>> query_strips_on(const DriveLinks& links, std::vector<SegmentKeys> segments);
     // Gives nullopt after an error, or when `outcome` is set to false.
     template <typename Request>
-    Task<std::optional<Buffer>> call_drive(size_t drive, Request request, Buffer attachment, uint64_t transfer_size,
+    Task<std::optional<Buffer>> call_drive(DriveLink* link, Request request, Buffer attachment, uint64_t transfer_size,
                                            Promise<bool> outcome);
     template <typename Request>
-    Task<std::optional<Buffer>> call_drive(size_t drive, Request request, Buffer attachment, uint64_t transfer_size,
+    Task<std::optional<Buffer>> call_drive(DriveLink* link, Request request, Buffer attachment, uint64_t transfer_size,
                                            Duration timeout);
     Task<bool> store_strip(StripKey key, Buffer strip, bool may_be_stored, DriveGroupDeadline& deadline);
     Task<> send_offer(StripKey key, Buffer strip);
@@ -65,7 +68,11 @@ private:
     const Config& config_;
     UploadProgress& progress_;
     // Opened on demand. The requests that hang on the links of SegmentWriter during an outage count against those.
-    DriveLinks links_;
+    // Unanswered queries and reads can cause a return to the durable checkpoint, so neither may wait behind the strips
+    // that this thread sends, and no query behind those that it receives.
+    DriveLinks store_links_{kMaxDriveCount};
+    DriveLinks query_links_{kMaxDriveCount};  // Also for UploadStrip.
+    DriveLinks read_links_{kMaxDriveCount};
     Instant connect_deadline_;
     PeakLatencies store_latencies_;
     PeakLatencies upload_latencies_;
