@@ -8,7 +8,8 @@ from .errors import CsiError
 from .messages_pb2 import VolumeCapability
 
 FILE_SYSTEM_TYPES = ("ext4", "xfs")
-MINIMUM_SIZE_BYTES = {"ext4": 2**20, "xfs": 300 * 2**20}  # mkfs.xfs refuses a smaller device.
+# mkfs.ext4 omits the journal below 8 MiB, and mkfs.xfs refuses a device below 300 MiB.
+MINIMUM_SIZE_BYTES = {"ext4": 16 * 2**20, "xfs": 300 * 2**20}
 ACCESS_MODES = {
     "mount": (VolumeCapability.SINGLE_NODE_WRITER, VolumeCapability.SINGLE_NODE_READER_ONLY),
     "block": (VolumeCapability.SINGLE_NODE_WRITER, VolumeCapability.MULTI_NODE_MULTI_WRITER),

@@ -15,7 +15,11 @@ from .errors import CsiError
 class Mount:
     device_number: str  # MAJOR:MINOR
     file_system_type: str
-    is_read_only: bool
+    options: list[str]  # Those of the mount point, without those of its file system.
+
+    @property
+    def is_read_only(self) -> bool:
+        return "ro" in self.options
 
 
 def run_program(*arguments: str | Path, allowed_status: int = 0) -> str:
@@ -33,7 +37,7 @@ def find_mount(path: Path) -> Mount | None:
     if not output:
         return None
     entry = json.loads(output)["filesystems"][-1]
-    return Mount(entry["maj:min"].strip(), entry["fstype"], "ro" in entry["vfs-options"].split(","))
+    return Mount(entry["maj:min"].strip(), entry["fstype"], entry["vfs-options"].split(","))
 
 
 def probe_file_system(device_path: Path) -> str:
@@ -47,10 +51,28 @@ def format_device(device_path: Path, file_system_type: str) -> None:
     run_program(f"mkfs.{file_system_type}", "-q", *options, device_path)
 
 
+def repair_unjournaled_ext4(device_path: Path) -> None:
+    """After a node's loss, such a file system can list the blocks of synced files as free."""
+    lines = run_program("dumpe2fs", "-h", device_path).splitlines()
+    fields = {name: value.split() for name, _, value in (line.partition(":") for line in lines)}
+    if "has_journal" not in fields["Filesystem features"] and fields["Filesystem state"] != ["clean"]:
+        run_program("e2fsck", "-p", device_path, allowed_status=1)  # 1: it has corrected errors.
+
+
 def mount_device(device_path: Path, target_path: Path, file_system_type: str, options: Sequence[str]) -> None:
+    if file_system_type == "ext4" and "ro" not in options:
+        repair_unjournaled_ext4(device_path)
     # A clone has the UUID of its source, which XFS would refuse on the same node.
     default_option = "nouuid" if file_system_type == "xfs" else "defaults"
     run_program("mount", "-t", file_system_type, "-o", ",".join([default_option, *options]), device_path, target_path)
+
+
+def bind_path(source_path: Path, target_path: Path, is_read_only: bool) -> None:
+    options = ["bind"]
+    if is_read_only:  # mount then remounts, which clears each flag that is not repeated, such as noexec.
+        source = find_mount(source_path)
+        options += [*(source.options if source else []), "ro"]
+    run_program("mount", "-o", ",".join(options), source_path, target_path)
 
 
 def grow_file_system(device_path: Path, mount_path: Path, file_system_type: str) -> None:
@@ -63,4 +85,6 @@ def grow_file_system(device_path: Path, mount_path: Path, file_system_type: str)
 
 def unmount_path(path: Path) -> None:
     while find_mount(path):
+        # umount writes nothing while another mount namespace has the file system. A revoked device gives status 1.
+        run_program("sync", "--file-system", path, allowed_status=1)
         run_program("umount", path)

@@ -107,8 +107,7 @@ class NodeService:
             (target_path.parent if is_block else target_path).mkdir(parents=True, exist_ok=True)
             if is_block:
                 target_path.touch()
-            file_systems.run_program("mount", "-o", "bind,ro" if is_read_only else "bind",
-                                     device.path if is_block else staging_path, target_path)
+            file_systems.bind_path(device.path if is_block else staging_path, target_path, is_read_only)
         return messages.Empty()
 
     def NodeUnpublishVolume(self, request: messages.VolumePath) -> messages.Empty:

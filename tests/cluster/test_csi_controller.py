@@ -76,6 +76,7 @@ def test_the_smallest_volume_can_be_formatted(plugin, tmp_path, name, capability
     with open(tmp_path / "image", "wb") as image:
         image.truncate(reply.volume.capacity_bytes)
     run_command(f"/usr/sbin/mkfs.{name}", "-q", "-b", "size=4096" if name == "xfs" else "4096", image.name)
+    assert name == "xfs" or "has_journal" in run_command("/usr/sbin/dumpe2fs", "-h", image.name).stdout
 
 
 def test_names_that_the_array_refuses_stay_distinct(plugin):

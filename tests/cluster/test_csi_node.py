@@ -14,7 +14,7 @@ from harness import CONTROLLERS, GIB, MIB
 from linux_guest import get_gateway_address
 
 RELAY_PORT = 7000
-XFS = FILE_SYSTEM | {"mount": {"fs_type": "xfs", "mount_flags": ["noatime"]}}
+XFS = FILE_SYSTEM | {"mount": {"fs_type": "xfs", "mount_flags": ["noatime", "noexec"]}}
 
 
 @pytest.fixture(scope="module")
@@ -96,6 +96,8 @@ def check_file_system_life_cycle(node, name, capability):
     node.plugin.expect_error("ALREADY_EXISTS", "NodePublishVolume", target_path="/tmp/writer", **publication)
     node.plugin.call_twice("NodePublishVolume", target_path="/tmp/reader", **publication)
     node.guest.run_command("grep payment /tmp/reader/file && ! touch /tmp/reader/file")
+    for flag in capability["mount"].get("mount_flags", []):
+        node.guest.run_command(f"grep ' /tmp/reader .*{flag}' /proc/mounts")
     node.expand_volume(volume_id, "/tmp/writer", GIB)
     assert node.get_total_bytes(volume_id, "/tmp/writer") > 0.8 * GIB
 
@@ -185,8 +187,7 @@ def test_a_published_device_serves_only_the_current_data_of_its_volume(node, clu
         cluster.write_volume("first", text.encode().ljust(4096))
         node.guest.run_command(f"head -c 4096 /tmp/first | grep -q {text}")
 
-    node.controller_plugin.call_method("ControllerUnpublishVolume", volume_id=first_id, node_id=node.node_id)
-    node.guest.run_command(f"while grep -qs {first_id} /sys/block/*/wwid; do sleep 0.1; done")
+    detach_volume(node, first_id)
     expected_data = b"second".ljust(4096)
     cluster.write_volume("second", expected_data)
     node.publish_volume(second_id, BLOCK, "/tmp/second")
@@ -201,3 +202,31 @@ def test_a_published_device_serves_only_the_current_data_of_its_volume(node, clu
     node.unstage_volume(first_id, "/tmp/first", "/tmp/again")
     node.unstage_volume(second_id, "/tmp/second")
     node.guest.run_command("! ls /sys/block | grep dm-")
+
+
+def detach_volume(node, volume_id):
+    node.controller_plugin.call_method("ControllerUnpublishVolume", volume_id=volume_id, node_id=node.node_id)
+    node.guest.run_command(f"while grep -qs {volume_id} /sys/block/*/wwid; do sleep 0.1; done")
+
+
+def test_unstaging_writes_the_files_of_a_file_system_that_stays_mounted(node):
+    volume_id = node.controller_plugin.create_volume("data")
+    node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
+    node.guest.run_command("mkdir /tmp/copy && mount --bind /tmp/target /tmp/copy && echo payment >/tmp/target/file")
+    for method_name, path in [("NodeUnpublishVolume", "/tmp/target"), ("NodeUnstageVolume", f"/mnt/{volume_id}")]:
+        node.plugin.call_method(method_name, volume_id=volume_id, path=path)
+    detach_volume(node, volume_id)
+    node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
+    node.guest.run_command("grep payment /tmp/target/file")
+
+
+def test_ext4_without_a_journal_is_repaired_after_the_loss_of_its_node(node, cluster):
+    volume_id = cluster.create_volumes("small", size="7MiB")[0]["wwid"]
+    node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
+    node.guest.run_command("touch /tmp/target/log; sync; yes payment | head -c 1000000 >/tmp/expected")
+    node.guest.run_command("dd if=/tmp/expected of=/tmp/target/ledger bs=1M conv=fsync && sync /tmp/target")
+    detach_volume(node, volume_id)
+    node.unstage_volume(volume_id, "/tmp/target")
+    node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
+    node.guest.run_command("yes other | head -c 8000000 >>/tmp/target/log; sync; echo 3 >/proc/sys/vm/drop_caches")
+    node.guest.run_command("cmp /tmp/expected /tmp/target/ledger")
