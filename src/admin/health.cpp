@@ -5,13 +5,21 @@
 namespace vdarray {
 namespace {
 
+bool has_waiting_requests(const ArrayStatus& status, VolumeId volume) {
+    return std::ranges::any_of(status.controllers, [volume](const ControllerStatus& controller) {
+        const auto entry = controller.traffic.ranked_volumes.find(volume);
+        return entry != controller.traffic.ranked_volumes.end() && entry->second.waiting_count > 0;
+    });
+}
+
+// Those whose requests have waited longest come first.
 std::vector<std::string> list_stalled_volumes(const Config& config, const ArrayStatus& status) {
     std::vector<std::string> names;
     for (const auto& [id, volume] : status.catalog->volumes) {
         if (volume.is_deleting || volume.shard >= status.shards.size()) continue;
         const ShardStatus& shard = status.shards[volume.shard];
         if (!shard.owner || shard.is_stalled(config.array.failure_timeout) || shard.backpressure >= 1)
-            names.push_back(volume.name);
+            names.insert(has_waiting_requests(status, id) ? names.begin() : names.end(), volume.name);
     }
     return names;
 }
@@ -46,6 +54,8 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     if (!report.problems.empty()) report.health = report.problems.front().health;
     if (report.health == Health::kStalled && status.catalog)
         report.stalled_volumes = list_stalled_volumes(config, status);
+    if (report.health == Health::kStalled && report.tolerable_drive_failures == 0)
+        report.tolerable_controller_failures = 0;
     report.is_redundant = std::ranges::all_of(report.problems, [](const Problem& problem) {
         return problem.health == Health::kHealthy || problem.action == kCapacityAction;
     });

@@ -164,9 +164,11 @@ Json describe_capacity(const Config& config, const ArrayStatus& status, const Ca
     for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
         deleted_volume_bytes += get_volume_usage(status, deleted.volume).stored_bytes;
     }
+    const auto has_owner = [](const ShardStatus& shard) { return shard.owner.has_value(); };
     return {{"total_bytes", pool.capacity_bytes},
             {"used_bytes", usage.stored_bytes},
             {"live_bytes", usage.live_bytes},
+            {"is_usage_known", !status.shards.empty() && std::ranges::all_of(status.shards, has_owner)},
             {"is_low", is_pool_nearly_full(pool)},
             {"drive_groups", drive_groups},
             {"rebalance_remaining_bytes", usage.rebalance_remaining_bytes},

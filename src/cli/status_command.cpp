@@ -81,19 +81,22 @@ Table make_catalog_rows(const Json& status) {
     if (status.at("has_catalog") != true) return {Table::value_type{"Volumes", "unknown until the catalog is back"}};
     const Json& capacity = status.at("capacity");
     const Json& upgrade = status.at("upgrade");
+    const auto format_usage = [is_known = capacity.value("is_usage_known", true)](const std::string& text) {
+        return is_known ? text : "unknown while a shard has no owner";
+    };
     return {
-        {"Capacity", fmt::format("{} used ({}), of which {} was live at the last collection",
-                                 format_size_cell(capacity.at("used_bytes")),
-                                 format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
-                                 format_size_cell(capacity.at("live_bytes")))},
-        {"Drive groups", format_drive_group_fills(capacity)},
+        {"Capacity", format_usage(fmt::format("{} used ({}), of which {} was live at the last collection",
+                                              format_size_cell(capacity.at("used_bytes")),
+                                              format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
+                                              format_size_cell(capacity.at("live_bytes"))))},
+        {"Drive groups", format_usage(format_drive_group_fills(capacity))},
         {"Provisioned", fmt::format("{} in {} volume(s)", format_size_cell(capacity.at("provisioned_bytes")),
                                     format_cell(capacity.at("volume_count")))},
         {"Retained",
-         fmt::format("{} by {} volume snapshot(s), {} by {} deleted volume(s)",
-                     format_size_cell(capacity.at("snapshot_bytes")), format_cell(capacity.at("snapshot_count")),
-                     format_size_cell(capacity.at("deleted_volume_bytes")),
-                     format_cell(capacity.at("deleted_volume_count")))},
+         format_usage(fmt::format(
+             "{} by {} volume snapshot(s), {} by {} deleted volume(s)", format_size_cell(capacity.at("snapshot_bytes")),
+             format_cell(capacity.at("snapshot_count")), format_size_cell(capacity.at("deleted_volume_bytes")),
+             format_cell(capacity.at("deleted_volume_count"))))},
         {"Restore point", format_lag(status.at("object_store"))},
         {"Replica", format_replica(status.value("replica", Json()))},
         {"Encryption", format_encryption(status.at("encryption"))},

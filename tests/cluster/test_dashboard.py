@@ -200,6 +200,23 @@ def test_dashboard_shows_refill_and_standby_and_keeps_names_as_text(shared_clust
     assert browser.find_elements(By.TAG_NAME, "i") == []
 
 
+def test_dashboard_shows_unknown_figures_as_unknown(shared_cluster, browser):
+    status = shared_cluster.get_status()
+    status["replica"] = {"lag_seconds": None, "restore_point": None, "remaining_bytes": 0, "error": None}
+    status["capacity"]["is_usage_known"] = False
+    open_with_replies(browser, shared_cluster, {"v1/status": status})
+    wait_for_text(browser, "replica", "unknown")
+    wait_for_text(browser, "capacity", "unknown")
+
+
+def test_sign_in_that_cannot_be_checked_shows_the_cause_and_the_form(shared_cluster, browser):
+    browser.get(shared_cluster.get_admin_url(0))
+    browser.execute_script('fetch = async () => Response.json({error: "the catalog is offline"}, {status: 503})')
+    submit_token(browser, "a-named-token")
+    wait_for_text(browser, "error", "the catalog is offline")
+    wait_for_text(browser, "login", "Token")
+
+
 def test_stale_warning_is_visible_with_a_selection_and_after_scrolling(shared_cluster, browser):
     browser.set_window_size(360, 600)
     open_dashboard(browser, shared_cluster, shared_cluster.get_token())

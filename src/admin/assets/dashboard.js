@@ -89,6 +89,8 @@ function showStatusError(error) {
     return showMessage("error", "The token is wrong, has expired, or has been revoked.");
   }
   const cause = error instanceof ApiError ? `The request failed: ${error.message}.` : "This controller does not respond.";
+  // A named token cannot be checked while the catalog is offline, so another must be possible.
+  if (error instanceof ApiError && !lastStatus) showLogin();
   const age = lastStatus ? ` The values are from ${formatDateTime(lastStatusTime)} UTC.` : "";
   showMessage("error", `${cause}${age} `, makePeerLink());
 }

@@ -1352,6 +1352,7 @@ components:
             total_bytes: {type: integer}
             used_bytes: {type: integer, description: "Flushed data after compression, including garbage."}
             live_bytes: {type: integer, description: The part that garbage collection last found live.}
+            is_usage_known: {type: boolean, description: "If false, the used, live and retained bytes omit shards without an owner."}
             is_low: {type: boolean, description: "The array is nearly full, or full."}
             drive_groups:
               type: array

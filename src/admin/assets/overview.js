@@ -41,6 +41,7 @@ function renderSummary(status) {
     `${formatSize(capacity.used_bytes)} used, ${formatSize(capacity.live_bytes)} live, ` +
       `${formatSize(capacity.provisioned_bytes)} provisioned in ${formatNoun(capacity.volume_count, "volume")}`,
   );
+  if (!capacity.is_usage_known) renderCard("capacity", "unknown", "a shard has no owner");
   if (!hasCatalog) renderCard("capacity", "unknown", "volumes are not listed until the catalog is back");
   renderCard(
     "restore-point",
@@ -52,6 +53,7 @@ function renderSummary(status) {
 
 function renderReplica(replica) {
   if (!replica) return renderCard("replica", "none", "no second bucket is configured");
+  if (replica.lag_seconds === null) return renderCard("replica", "unknown", "no controller leads the array");
   const copying = replica.remaining_bytes ? `${formatSize(replica.remaining_bytes)} to copy` : "nothing is being copied";
   const lag = replica.restore_point ? formatSeconds(replica.lag_seconds) : "no restore point";
   renderCard("replica", lag, replica.error ? "copying fails" : copying);

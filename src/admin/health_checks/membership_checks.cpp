@@ -71,10 +71,11 @@ void check_wide_segment_parity(HealthAssessment& assessment, size_t first_drive)
     const size_t down_count =
         drives.count - std::ranges::count_if(drives.get_statuses(assessment.status), &DriveStatus::is_responding);
     if (drives.count != kWideSegmentWidth || down_count <= kParityStripCount) return;
-    assessment.add_problem(Health::kDegraded,
-                           fmt::format("{} drives of {} are down, so reads of their strips need the bucket", down_count,
-                                       drives.describe_drive_groups()),
-                           "Start or replace them.");
+    assessment.add_problem(
+        Health::kDegraded,
+        fmt::format("{} of the {} drives that share parity are down, so reads of their strips need the bucket",
+                    down_count, drives.count),
+        "Follow the advice for each drive that is down.");
 }
 
 }  // namespace

@@ -176,6 +176,24 @@ TEST_F(HealthTest, EvictionOfARunningDriveEndsOnceWritesNeedItsLog) {
     EXPECT_TRUE(plan_replacements(status, {3}).empty());
 }
 
+TEST_F(HealthTest, StallBeyondTheBudgetLeavesNoneAndNamesTheWaitingVolumesFirst) {
+    config.store.segment_width = kWideSegmentWidth;
+    Catalog catalog;
+    for (const VolumeId id : {1, 2, 3}) catalog.volumes[id] = {.id = id, .name = std::to_string(id)};
+    set_catalog(catalog);
+    status.controllers[1].traffic.ranked_volumes[3].waiting_count = 1;
+    for (const size_t drive : {0, 1, 2}) fail_drive(drive);
+    status.shards[0].owner.reset();
+    EXPECT_EQ(describe_status(config, 0, status, {})["capacity"]["is_usage_known"], false);
+    const HealthReport report = get_report();
+    EXPECT_EQ(report.tolerable_controller_failures, 0);
+    EXPECT_THAT(report.stalled_volumes, testing::ElementsAre("3", "1", "2"));
+    for (const Problem& problem : report.problems) {
+        EXPECT_THAT(problem.description, testing::Not(HasSubstr("drive groups 0 and 1")));
+        EXPECT_THAT(problem.action, testing::Not(HasSubstr("replace")));
+    }
+}
+
 TEST_F(HealthTest, SinglePathOfAHostWithoutVolumesIsNoProblem) {
     status.controllers[0].host_paths = {{.nqn = "granted"}, {.nqn = "unregistered", .has_volumes = false}};
     EXPECT_THAT(get_report().single_path_hosts[0], testing::ElementsAre("\"granted\""));
