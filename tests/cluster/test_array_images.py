@@ -16,6 +16,7 @@ from slot_file import list_local_strips
 from test_host_authentication import connect_nvme
 
 IMAGE_PATHS = sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz"))
+PLAINTEXT_IMAGE_PATHS = IMAGE_PATHS[:5]  # Before 0.6.0.
 
 
 @pytest.fixture(params=IMAGE_PATHS, ids=lambda path: path.name)

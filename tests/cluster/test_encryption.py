@@ -6,12 +6,14 @@ import random
 import time
 from pathlib import Path
 
+import pytest
+
 from admin_requests import send_request
 from checked_load import run_checked_load, wait_until_balanced
 from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, run_command, wait_until
 from node_config import read_config, write_config
 from recovery import SETTINGS, get_problem_text, get_restore_error, list_objects, replace_nodes, run_restore
-from test_array_images import image_cluster, verify_array  # noqa: F401
+from test_array_images import PLAINTEXT_IMAGE_PATHS, image_cluster, verify_array  # noqa: F401
 
 CARD_NUMBER = b"4539578763621486"
 
@@ -175,6 +177,7 @@ def test_a_lost_key_is_replaced_while_one_controller_runs(cluster):
     assert cluster.start().read_volume("cards", len(data)) == data
 
 
+@pytest.mark.parametrize("image_cluster", PLAINTEXT_IMAGE_PATHS, ids=lambda path: path.name, indirect=True)
 def test_a_released_array_is_encrypted_without_rewriting_its_data(image_cluster):  # noqa: F811
     cluster = image_cluster.start(SETTINGS | {"preallocation.local_disk": "16MiB"})
     volumes = ["cards", "discarded", "only-in-snapshot"]
