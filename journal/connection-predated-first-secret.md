@@ -4,7 +4,7 @@
 
 **Cause.** Such a connection stays open so that a running host can be converted, and nothing bounded that.
 
-**Fix.** It keeps only the grants that it had, and depends on the first secret as if it had proved it. A rotation therefore ends it, on NBD too.
+**Fix.** It keeps only the grants that it had, and depends on the first secret as if it had proved it. A rotation therefore ends it, on NBD too. The audit log has a refusal for each such NVMe path.
 
 **Rejected.** Closing it at `host add-secret`: the host cannot have the secret yet, and Linux deletes a path whose authentication fails, so every
 conversion would fail I/O. Closing it at the next grant has the same effect at a less expected time.

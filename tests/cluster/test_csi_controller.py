@@ -156,7 +156,8 @@ def test_a_single_node_volume_is_granted_to_one_node(plugin, shared_cluster):
     plugin.call_twice("ControllerUnpublishVolume", **first)
     plugin.call_method("ControllerPublishVolume", **second, volume_capability=SHARED_BLOCK)
     assert list_granted_hosts(shared_cluster, "renamed") == ["node-2"]
-    plugin.call_method("ControllerPublishVolume", **first, volume_capability=SHARED_BLOCK)
+    context = plugin.call_method("ControllerPublishVolume", **first, volume_capability=SHARED_BLOCK).publish_context
+    assert int(context["namespace_id"]) > shared_cluster.list_volumes()["renamed"]["id"]
     assert list_granted_hosts(shared_cluster, "renamed") == ["node-1", "node-2"]
     plugin.call_twice("ControllerUnpublishVolume", volume_id=volume_id)
     assert list_granted_hosts(shared_cluster, "renamed") == []

@@ -44,7 +44,8 @@ class CsiNode:
         reply = self.controller_plugin.call_method("ControllerPublishVolume", node_id=self.node_id, **fields)
         paths = json.loads(reply.publish_context["paths"])
         paths = [path | {"traddr": get_gateway_address(index)} for index, path in enumerate(paths)]
-        return fields | {"publish_context": {"paths": json.dumps(paths)}, "staging_target_path": f"/mnt/{volume_id}"}
+        context = dict(reply.publish_context) | {"paths": json.dumps(paths)}
+        return fields | {"publish_context": context, "staging_target_path": f"/mnt/{volume_id}"}
 
     def publish_volume(self, volume_id, capability, target_path):
         """Returns the fields of NodeStageVolume."""
