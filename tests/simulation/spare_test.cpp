@@ -318,9 +318,12 @@ TEST(SpareTest, KeepsADriveThatWorksForTheTimeoutBetweenItsFailures) {
 
 TEST(SpareTest, ReplacedDriveOverwritesItsLogBeforeItIsAvailable) {
     const auto steps = [](Script& script) {
+        script.write(script.connect(0));
+        script.wait_for(1s);
         const Script::FaultId original = replace_drives(script, {0}).front();
         SimulatedDevice& device = script.scenario.array.drive_nodes[0].device;
         const SimulatedDevice::Contents former_contents = device.contents;
+        ASSERT_NE(former_contents.lower_bound(kLogRingOffset / kBlockSize), former_contents.end());
         script.injector.heal(original);
         expect_spare_state(script.scenario, "drive-00", SpareState::kAvailable);
         size_t remaining_block_count = 0;
