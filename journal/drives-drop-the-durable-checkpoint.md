@@ -11,5 +11,7 @@
   `FullLocalDisksStopFlushAndKeepTheDurableCheckpoint`, and the mutation test `KeepStripsOfDurableCheckpoint`. Forms 2 and 3 were rerun on real processes only.
 - **Cost.** In an outage, collection frees only what was written during it. A pool in steady state is about 92% full, so flush soon stops, and writes continue in the
   log. A takeover then has to index that backlog. Outside an outage the list is empty.
+- **What failed.** Partial sets alone did not protect a durable checkpoint whose footers were not loaded yet: a drive still applies their explicit removals. The stricter
+  monitor found that in 1 of 48 seeds. The list now keeps every released segment until then (`SupersededSegmentsTest`).
 - **Rejected by reasoning.** Dropping the segments once the disks are full: that keeps the loss in long outages. Halving each checkpoint's list of snapshots: it would
   hide damaged snapshots, and the root can also omit the local checkpoint after an unrepaired tail.

@@ -27,11 +27,19 @@ bool SupersededSegments::update_segments(std::optional<RunList> earlier_runs, co
     const bool has_merged =
         !std::ranges::all_of(local_runs_, [&](const RunPointer& run) { return known_runs.contains(run); });
     RunList replaced_runs;
-    for (const RunPointer& run : earlier_runs.value_or(RunList())) {
-        if (known_runs.insert(run).second) replaced_runs.push_back(run);
-    }
+    const auto add_runs = [&](const RunList& runs) {
+        for (const RunPointer& run : runs) {
+            if (known_runs.insert(run).second) replaced_runs.push_back(run);
+        }
+    };
+    if (earlier_runs) add_runs(*earlier_runs);
     const bool is_complete = earlier_runs && std::ranges::none_of(replaced_runs, &Run::is_placeholder);
-    local_runs_ = replaced_runs.empty() ? RunList() : local_runs;
+    // Even a partial live set drops a segment that it has listed and then removes.
+    if (!is_complete) {
+        add_runs(replaced_runs_);
+        add_runs(local_runs_);
+    }
+    local_runs_ = is_complete && replaced_runs.empty() ? RunList() : local_runs;
     if (!has_merged && is_complete == is_complete_ && replaced_runs == replaced_runs_) return false;
     is_complete_ = is_complete;
     replaced_runs_ = std::move(replaced_runs);
