@@ -247,19 +247,27 @@ private:
         if (!desired.volumes) return {};
         const Result<std::set<VolumeId>> ids = resolve_volume_names(*desired.volumes);
         RETURN_IF_ERROR(ids.status());
-        std::set<VolumeId> granted_ids = *ids;
+        return apply_grants(desired.name, *ids);
+    }
+
+    Status apply_grants(const std::string& host_name, std::set<VolumeId> granted_ids) {
+        Host& host = catalog_.hosts.at(host_name);
         std::set<VolumeId> revoked_ids;
         for (const VolumeId id : host.granted_volumes) {
-            const Volume* volume = catalog_.find_volume(id);
-            if (granted_ids.erase(id) == 0 && state_.should_prune && volume != nullptr &&
-                !volume->labels.contains(kManagerLabel))
+            if (granted_ids.erase(id) == 0 && state_.should_prune && catalog_.find_volume(id) != nullptr &&
+                !is_volume_managed(id))
                 revoked_ids.insert(id);
         }
         revoke_volumes(catalog_, host, [&](VolumeId id) { return revoked_ids.contains(id); });
         if (!granted_ids.empty()) RETURN_IF_ERROR(grant_volumes(catalog_, host, granted_ids));
-        record_grants(ChangeAction::kRevoke, desired.name, revoked_ids);
-        record_grants(ChangeAction::kGrant, desired.name, granted_ids);
+        record_grants(ChangeAction::kRevoke, host_name, revoked_ids);
+        record_grants(ChangeAction::kGrant, host_name, granted_ids);
         return {};
+    }
+
+    bool is_volume_managed(VolumeId id) const {
+        const Volume* volume = catalog_.find_volume(id);
+        return volume != nullptr && volume->labels.contains(kManagerLabel);
     }
 
     Status apply_schedule(const DesiredSchedule& desired) {
@@ -307,7 +315,15 @@ private:
     Status prune_objects() {
         for (const std::string& name : plan_deletions("schedule", catalog_.schedules, list_names(state_.schedules)))
             catalog_.schedules.erase(name);
-        for (const std::string& name : plan_deletions("host", catalog_.hosts, list_names(state_.hosts)))
+        // Removing a host would revoke its grants of managed volumes, so such a host loses only its other grants.
+        std::set<std::string_view> kept_host_names = list_names(state_.hosts);
+        for (const auto& [name, host] : catalog_.hosts) {
+            if (state_.hosts.empty() || host.labels.contains(kManagerLabel) ||
+                std::ranges::none_of(host.granted_volumes, [this](VolumeId id) { return is_volume_managed(id); }))
+                continue;
+            if (kept_host_names.insert(name).second) RETURN_IF_ERROR(apply_grants(name, {}));
+        }
+        for (const std::string& name : plan_deletions("host", catalog_.hosts, kept_host_names))
             RETURN_IF_ERROR(start_host_removal(catalog_, name));
         const std::vector<VolumeId> ids = plan_deletions("volume", catalog_.volumes, list_names(state_.volumes));
         // Further deletions would purge the oldest deleted volumes.

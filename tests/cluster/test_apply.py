@@ -79,7 +79,10 @@ def test_a_file_is_planned_applied_changed_and_pruned(cluster):
     cluster.create_volumes("unlisted")
     cluster.run_cli("volume", "create", "foreign", "--size", "1G", "--label", "managed-by=other")
     cluster.run_cli("host", "add", "unlisted", "--address", "192.0.2.7")
-    for host in ["db-1", "unlisted"]:
+    cluster.run_cli("host", "grant", "unlisted", "data")
+    cluster.run_cli("host", "add", "node", "--address", "192.0.2.8")
+    cluster.run_cli("host", "grant", "node", "data")
+    for host in ["db-1", "node"]:
         cluster.run_cli("host", "grant", host, "foreign")
     changed = STATE.replace("2GiB", "3GiB").replace('    "log",\n', "").replace("keep = 7", "keep = 2")
     changed = changed.replace('"192.0.2.1"', '"192.0.2.1", "192.0.2.2"').replace("iops = 1000\n", "")
@@ -88,14 +91,16 @@ def test_a_file_is_planned_applied_changed_and_pruned(cluster):
     assert get_hosts(cluster)["db-1"]["volumes"] == ["data", "log", "foreign"]
     with cluster.open_volume("unlisted"):
         assert "is attached" in run_apply(cluster, changed, "--prune", check=False).stderr
-    assert len(get_hosts(cluster)) == 2
+    assert len(get_hosts(cluster)) == 3
     assert list_changes(cluster, "", "--prune") == []
     assert list_changes(cluster, changed, "--prune") == [
-        "delete host unlisted", "delete volume unlisted", "revoke host db-1"]
+        "revoke host node", "delete host unlisted", "delete volume unlisted", "revoke host db-1"]
     assert list_changes(cluster, changed, "--prune") == []
     assert list(cluster.list_volumes()) == ["data", "log", "foreign"]
-    assert {name: host["volumes"] for name, host in get_hosts(cluster).items()} == {"db-1": ["data", "foreign"]}
-    assert "ok: 3 change(s), delete host unlisted, delete volume unlisted" in cluster.run_cli("events").stdout
+    assert {name: host["volumes"] for name, host in get_hosts(cluster).items()} == {
+        "db-1": ["data", "foreign"], "node": ["foreign"]}
+    events = cluster.run_cli("events").stdout
+    assert "ok: 4 change(s), revoke host node: data, delete host unlisted, delete volume unlisted" in events
     cluster.run_cli("volume", "undelete", "unlisted")
 
 
