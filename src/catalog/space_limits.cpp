@@ -1,5 +1,7 @@
 #include "catalog/space_limits.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "catalog/catalog_size.h"
