@@ -42,6 +42,12 @@ Status remove_secret(Catalog& catalog, const std::string& name, HostSecretId id,
     if (secrets.erase(id) == 0)
         return mark_already_applied(
             make_error(StatusCode::kNotFound, "host {} has no secret with id {}; see `vdarray host list`", name, id));
+    if (secrets.empty() && catalog.access_rules.is_secret_required) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "this is the last secret of host {}; add another one first, or set "
+                          "hosts.allow_unauthenticated = true and restart the controllers one at a time",
+                          name);
+    }
     if (!secrets.empty() || may_disable_authentication) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "this is the last secret of host {}, so any machine could then connect as it; add another one "

@@ -31,7 +31,8 @@ struct CatalogHeader {
 // No two hosts share an NQN or an address.
 HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const std::string& name_hint,
                             const auto& is_matching_name) {
-    if (key.is_loopback && !key.has_nqn) return {.is_unrestricted = true};
+    const bool is_trusted = key.is_loopback && !catalog.access_rules.is_loopback_restricted;
+    if (is_trusted && !key.has_nqn) return {.is_unrestricted = true};
     const auto is_matching_host = [&](const auto& entry) {
         const Host& host = entry.second;
         return key.has_nqn ? is_matching_name(host.nqn) : std::ranges::any_of(host.addresses, is_matching_name);
@@ -39,7 +40,7 @@ HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const st
     auto entry = catalog.hosts.find(name_hint);
     if (entry == catalog.hosts.end() || !is_matching_host(*entry))
         entry = std::ranges::find_if(catalog.hosts, is_matching_host);
-    if (entry == catalog.hosts.end()) return {.is_unrestricted = key.is_loopback};
+    if (entry == catalog.hosts.end()) return {.is_unrestricted = is_trusted};
     return {entry->second.granted_volumes, false, entry->first, &entry->second};
 }
 
@@ -275,6 +276,12 @@ std::vector<OwnedDataset> Catalog::list_datasets() const {
             datasets.push_back({{member.branch, snapshot.generation}, member.volume});
     }
     return datasets;
+}
+
+AccessRules Catalog::select_access_rules(const Config& config) const {
+    if (!has_access_rules || is_local_array(config)) return {};
+    return {.is_secret_required = !config.hosts.allow_unauthenticated,
+            .is_loopback_restricted = !config.hosts.allow_unrestricted_loopback};
 }
 
 HostAccess Catalog::resolve_host_access(const HostIdentity& identity) const {

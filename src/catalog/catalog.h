@@ -233,6 +233,12 @@ struct RestoreRecord {
                           superseded_versions)
 };
 
+// The restrictions that a controller enforces on clients. See Catalog::select_access_rules.
+struct AccessRules {
+    bool is_secret_required = false;      // Only a host with a secret gets a new grant.
+    bool is_loopback_restricted = false;  // A loopback client needs a host and grants, like any other.
+};
+
 struct Catalog {
     ArrayId array_id = 0;
     uint64_t version = 0;                                   // Incremented by each update.
@@ -271,8 +277,11 @@ struct Catalog {
     uint64_t drive_capacity_bytes = 0;
     // From kSecondFeatureVersion: by the end time of a lock that list_future_locks() has, the running time since then.
     std::map<uint64_t, uint64_t> future_lock_ages_ms;
-    // Not stored. CatalogService sets it in each catalog that it publishes.
+    // From kSecondFeatureVersion: `array create` sets it unless the array is local.
+    bool has_access_rules = false;
+    // Not stored. CatalogService sets them in each catalog that it publishes.
     std::shared_ptr<const VersionTree> version_tree;
+    AccessRules access_rules;
 
     // By the lowest volume id that it can have allocated, each array that a restore without --drill has made.
     std::map<VolumeId, ArrayId> volume_creator_ids;
@@ -313,7 +322,8 @@ struct Catalog {
     bool can_reclaim_space(size_t locked_count = 0) const {
         return is_reclaiming_space || recoverable_volumes.size() > locked_count;
     }
-    // A host with a loopback address that is not registered under its NQN sees every volume.
+    AccessRules select_access_rules(const Config& config) const;
+    // Unless access_rules restricts it, a loopback client that is not registered under its NQN sees every volume.
     HostAccess resolve_host_access(const HostIdentity& identity) const;
     HostAccess resolve_host_key(const HostKey& key) const;
     // Can search all hosts, so use resolve_host_access for several volumes.
@@ -325,7 +335,8 @@ struct Catalog {
                           min_base_version, kRemovedField<std::vector<Version3Grant>>, kSinceVersion4, nbd_sessions,
                           volume_creator_ids, tokens, event_log, branches, snapshots, granted_snapshots, schedules,
                           recoverable_volumes, is_reclaiming_space, encryption, volume_group_space_limits,
-                          feature_version, persistent_reservations, drive_capacity_bytes, future_lock_ages_ms)
+                          feature_version, persistent_reservations, drive_capacity_bytes, future_lock_ages_ms,
+                          has_access_rules)
 };
 
 // The parts of VOLUME@SNAPSHOT.

@@ -31,6 +31,15 @@ Status assign_namespace_id(Catalog& catalog, Host& host, const Volume& volume) {
     return {};
 }
 
+Status check_has_secret(const Catalog& catalog, const Host& host) {
+    if (!catalog.access_rules.is_secret_required || !host.secrets.empty()) return {};
+    const auto entry = std::ranges::find(catalog.hosts, &host, [](const auto& other) { return &other.second; });
+    return make_error(StatusCode::kFailedPrecondition,
+                      "host {0} has no secret, so any machine could use its volumes; run `vdarray host add-secret {0}` "
+                      "first, or set hosts.allow_unauthenticated = true and restart the controllers one at a time",
+                      entry->first);
+}
+
 }  // namespace
 
 void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
@@ -49,6 +58,7 @@ void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeI
 Status grant_volumes(Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
     std::vector<VolumeId> new_ids;
     std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(new_ids));
+    if (!new_ids.empty()) RETURN_IF_ERROR(check_has_secret(catalog, host));
     const bool follows_revocation =
         std::ranges::any_of(new_ids, [&](VolumeId id) { return find_volume_entry(catalog, id)->has_revoked_grant; });
     set_grant_versions(host, new_ids, follows_revocation ? catalog.version + 1 : 0);

@@ -16,9 +16,13 @@ constexpr size_t kMaxDriveCount = 32 * kDriveGroupSize;
 using EncryptionKey = std::array<uint8_t, 32>;
 using KeyList = std::vector<EncryptionKey>;
 
-// True for a `host` that other machines cannot connect to.
+inline bool is_loopback_host(const std::string& host) {
+    return host.starts_with("127.") || host == "localhost" || host == "::1";
+}
+
+// True for a `host` by which other machines cannot reach a node.
 inline bool is_local_host(const std::string& host) {
-    return host.starts_with("127.") || host == "localhost" || host == "::1" || host == "0.0.0.0" || host == "::";
+    return is_loopback_host(host) || host == "0.0.0.0" || host == "::";
 }
 
 struct Address {
@@ -67,7 +71,14 @@ struct Config {
         std::string token_file;
         std::string tls_certificate_file;
         std::string tls_key_file;
+        bool allow_plaintext = false;
     } admin;
+
+    // Each lifts one of the AccessRules in catalog/catalog.h.
+    struct Hosts {
+        bool allow_unauthenticated = false;
+        bool allow_unrestricted_loopback = false;
+    } hosts;
 
     struct Nbd {
         std::string tls_certificate_file;
@@ -242,6 +253,13 @@ void visit_nodes(auto& config, auto&& visitor) {
     for (auto& node : config.controllers) visitor(node);
     for (auto& node : config.drives) visitor(node);
     for (auto& node : config.spares) visitor(node);
+}
+
+// True if every node is on loopback. A node on a wildcard address accepts connections from other machines.
+inline bool is_local_array(const Config& config) {
+    bool is_local = true;
+    visit_nodes(config, [&](const NodeConfig& node) { is_local &= is_loopback_host(node.host); });
+    return is_local;
 }
 
 }  // namespace vdarray

@@ -97,6 +97,13 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_text("admin.tls_certificate_file", config.admin.tls_certificate_file,
                   "PEM certificate chain of the admin port. Empty: plain HTTP."),
         bind_text("admin.tls_key_file", config.admin.tls_key_file, "PEM private key of that certificate."),
+        bind_flag("admin.allow_plaintext", config.admin.allow_plaintext,
+                  "Let `array create` make an array without admin TLS although its nodes are not all on loopback."),
+
+        bind_flag("hosts.allow_unauthenticated", config.hosts.allow_unauthenticated,
+                  "Permit grants to hosts without a secret, as a local array does."),
+        bind_flag("hosts.allow_unrestricted_loopback", config.hosts.allow_unrestricted_loopback,
+                  "Show every volume to the loopback clients of a controller, as a local array does."),
 
         bind_text("nbd.tls_certificate_file", config.nbd.tls_certificate_file,
                   "PEM certificate chain of the NBD port. Empty: TLS only with the pre-shared keys of hosts."),

@@ -28,6 +28,7 @@ NETWORK_FILES = {
 # Small nodes that tolerate software emulation.
 CONFIG_EDITS = {
     "endpoint = .*": 'endpoint = "http://127.0.0.1:9000"',
+    "allow_unauthenticated = .*": "allow_unauthenticated = true",  # The guest's kernel lacks DH-HMAC-CHAP.
     r"\[controller\]": "[controller]\\nworker_count = 1\\nbackground_thread_count = 1",
     "(write_buffer_size|map_cache_size|device_size) = .*": r'\1 = "64MiB"',
     "data_capacity = .*": 'data_capacity = "256MiB"',
@@ -119,7 +120,7 @@ def create_array(server):
 def attach_volumes(server):
     prepare, grant, persist = read_code_blocks(INSTALLATION_PAGE, "6.")
     nqn = server.run_script(prepare).splitlines()[-1]
-    output = server.run_script(grant.replace("NQN", nqn))
+    output = server.run_script(re.sub(".*add-secret.*\n", "", grant).replace("NQN", nqn))
     server.run_script("\n".join(f"sudo {line}" for line in re.findall("^nvme connect .*", output, re.MULTILINE)))
     server.run_script(persist)
     device = server.find_device()

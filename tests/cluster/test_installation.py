@@ -3,10 +3,12 @@
 import contextlib
 import os
 import re
+import shlex
 import subprocess
 
 import pytest
 
+from admin_certificate import create_admin_certificate
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, REPOSITORY, needs_network_namespace, run_command, run_vdarray
 
 BUILD_DIRECTORY = BINARY.parent
@@ -68,6 +70,7 @@ def write_example_configuration(directory):
     (directory / "credentials").write_text("[default]\naws_access_key_id = KEY\naws_secret_access_key = SECRET\n")
     for name in ["array.secret", "admin.token", "encryption.key"]:
         (directory / name).write_text(os.urandom(32).hex() + "\n")
+    create_admin_certificate(directory, re.findall(r'host = "(.*?)"', text))
 
 
 @pytest.fixture
@@ -105,13 +108,20 @@ def test_the_example_configuration_serves_only_granted_hosts(make_cluster, start
 
     sample, copy = directory / "sample", directory / "copy"
     sample.write_bytes(os.urandom(MIB))
-    assert run_command(*enter, "nbdinfo", "nbd://10.0.0.10/ledger", check=False).returncode != 0
+    refusal = run_command(*enter, BINARY, "host", "grant", "db-1", "ledger", *config, check=False)
+    assert "hosts.allow_unauthenticated" in refusal.stderr
+    output = run_command(*enter, BINARY, "host", "add-secret", "db-1", *config).stdout
+    secret = dict(word.split("=", 1) for word in shlex.split(output, comments=True))
+    (directory / "keys.psk").write_text(f"{secret['NBD_USER']}:{secret['NBD_KEY']}\n")
+    uris = [f"nbds://{secret['NBD_USER']}@{address}/ledger?tls-psk-file={directory}/keys.psk"
+            for address in ["10.0.0.10", "10.0.0.11"]]
+    assert run_command(*enter, "nbdinfo", uris[0], check=False).returncode != 0
     run_command(*enter, BINARY, "host", "grant", "db-1", "ledger", *config)
-    run_command(*enter, "nbdcopy", sample, "nbd://10.0.0.10/ledger")
-    run_command(*enter, "nbdcopy", "nbd://10.0.0.11/ledger", copy)
+    run_command(*enter, "nbdcopy", sample, uris[0])
+    run_command(*enter, "nbdcopy", uris[1], copy)
     assert copy.read_bytes() == sample.read_bytes()
     run_command(*enter, BINARY, "host", "revoke", "db-1", "ledger", *config)
-    assert run_command(*enter, "nbdinfo", "nbd://10.0.0.11/ledger", check=False).returncode != 0
+    assert run_command(*enter, "nbdinfo", uris[1], check=False).returncode != 0
 
 
 def test_an_unknown_subcommand_is_named_beside_the_known_ones():

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from admin_certificate import create_admin_certificate
 from harness import REPOSITORY, run_vdarray
 
 SECRET = "0123456789abcdef"
@@ -15,6 +16,7 @@ def config_path(tmp_path):
     for name, text in {"array.secret": SECRET, "admin.token": SECRET, "credentials": CREDENTIALS}.items():
         (tmp_path / name).write_text(text)
     (tmp_path / "encryption.key").write_text(4 * SECRET)
+    create_admin_certificate(tmp_path, ["10.0.0.10"])
     shutil.copy(REPOSITORY / "packaging/vdarray.example.toml", tmp_path)
     return tmp_path / "vdarray.example.toml"
 

@@ -1,4 +1,5 @@
 // `array create` and `array restore` with interruptions and a faulty bucket.
+#include "catalog/catalog_edits.h"
 #include "catalog/volume_deletion.h"
 #include "format/root_copy.h"
 #include "log/root_copies.h"
@@ -246,6 +247,59 @@ TEST_F(ArrayFormatTest, CreateNeedsAKeyUnlessPlaintextIsAllowed) {
     EXPECT_TRUE(bucket.objects.empty());
     config.encryption.allow_plaintext = true;
     EXPECT_EQ(run_create(), Status());
+}
+
+TEST_F(ArrayFormatTest, CreateNeedsAdminTlsUnlessPlaintextIsAllowed) {
+    Config config = context.config;
+    config.admin = {};
+    const auto run_create = [&] {
+        return context.try_run_task(create_array(context.client, config), 1min).value().status();
+    };
+    EXPECT_THAT(run_create().ToString(), testing::HasSubstr("admin.allow_plaintext"));
+    EXPECT_TRUE(bucket.objects.empty());
+    config.admin.tls_certificate_file = "admin.crt";
+    EXPECT_EQ(run_create(), Status());
+}
+
+TEST_F(ArrayFormatTest, NewArrayNeedsHostSecretsAndRestrictsLoopback) {
+    Config config = context.config;
+    config.hosts = {};
+    for (SimulatedController& controller : array.controllers) controller.own_config = config;
+    create_and_run_array();
+    const auto update_catalog = [&](const CatalogUpdate& update) {
+        const auto call = [update](ControllerNode& node) { return node.update_catalog(update); };
+        return context.try_run_task(array.controllers[0].call(call), 10s).value().value();
+    };
+    const CatalogUpdate add_objects = [](Catalog& catalog) {
+        RETURN_IF_ERROR(create_volumes(catalog, {"data"}, kMiB, ""));
+        return add_host(catalog, "db", "", {"127.0.0.2"});
+    };
+    const CatalogUpdate grant = [](Catalog& catalog) { return set_grants(catalog, "db", {"data"}, true); };
+    const CatalogUpdate add_secret = [](Catalog& catalog) {
+        catalog.hosts.at("db").secrets[1] = {};
+        return Status();
+    };
+    ASSERT_EQ(update_catalog(add_objects).status(), Status());
+    EXPECT_THAT(update_catalog(grant).status().ToString(), testing::HasSubstr("hosts.allow_unauthenticated"));
+    ASSERT_EQ(update_catalog(add_secret).status(), Status());
+    Catalog catalog = *update_catalog(grant).value();
+    const Volume& volume = *catalog.find_volume("data");
+    EXPECT_TRUE(catalog.is_volume_visible(volume, {.address = "127.0.0.2"}));
+    EXPECT_FALSE(catalog.is_volume_visible(volume, {.address = "127.0.0.1"}));
+    EXPECT_FALSE(catalog.is_volume_visible(volume, {.address = "127.0.0.1", .nqn = "nqn.2027-01.test:other"}));
+
+    const auto has_rule = [&](const Config& node_config) {
+        const AccessRules rules = catalog.select_access_rules(node_config);
+        return rules.is_secret_required || rules.is_loopback_restricted;
+    };
+    EXPECT_FALSE(has_rule(context.config));  // It has both settings.
+    Config local_config = config;
+    visit_nodes(local_config, [](NodeConfig& node) { node.host = "127.0.0.1"; });
+    EXPECT_FALSE(has_rule(local_config));
+    local_config.controllers[0].host = "0.0.0.0";
+    EXPECT_TRUE(has_rule(local_config));
+    catalog.has_access_rules = false;  // As in an array of an earlier release.
+    EXPECT_FALSE(has_rule(config));
 }
 
 TEST_F(ArrayFormatTest, CreateAndRestoreResumeAfterAnInterruption) {

@@ -54,6 +54,8 @@ Config make_base_config(size_t drive_group_count) {
         node.name = node.host = fmt::format("drive-{:02}", index);
     }
     config.array.secret = "simulated secret";
+    config.admin.allow_plaintext = true;
+    config.hosts = {.allow_unauthenticated = true, .allow_unrestricted_loopback = true};
     config.encryption.keys = {EncryptionKey{1}};
     config.controller.background_thread_count = config.controller.worker_count = 1;
     config.controller.reserve_failover_workers = false;

@@ -56,13 +56,19 @@ Status check_drive_releases(DriveGroup& drive_group, FeatureVersion version) {
     return {};
 }
 
-Status check_has_key(const Config& config) {
-    bool is_local = true;
-    visit_nodes(config, [&](const NodeConfig& node) { is_local &= is_local_host(node.host); });
-    if (is_local || !config.encryption.keys.empty() || config.encryption.allow_plaintext) return {};
+Status check_plaintext_is_allowed(const Config& config) {
+    if (is_local_array(config)) return {};
+    if (config.encryption.keys.empty() && !config.encryption.allow_plaintext) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "no array was created, because it would store volume data in plaintext; set "
+                          "encryption.key_file to a file with the output of `openssl rand -hex 32`, or set "
+                          "encryption.allow_plaintext = true");
+    }
+    if (!config.admin.tls_certificate_file.empty() || config.admin.allow_plaintext) return {};
     return make_error(StatusCode::kFailedPrecondition,
-                      "no array was created, because it would store volume data in plaintext; set encryption.key_file "
-                      "to a file with the output of `openssl rand -hex 32`, or set encryption.allow_plaintext = true");
+                      "no array was created, because it would accept admin tokens over plain HTTP; set "
+                      "admin.tls_certificate_file and admin.tls_key_file on every node and restart the drives, or set "
+                      "admin.allow_plaintext = true");
 }
 
 }  // namespace
@@ -247,11 +253,12 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     if (started_root->epoch > kCreationEpoch) {
         co_return make_error(StatusCode::kAlreadyExists, "the drives hold the restored array {:016x}", started_id);
     }
-    CO_RETURN_IF_ERROR(check_has_key(config));
+    CO_RETURN_IF_ERROR(check_plaintext_is_allowed(config));
     Catalog catalog{.array_id = started_id != 0 ? started_id : runtime.random.generate_id(),
                     .version = 1,
                     .feature_version = runtime.release->max_feature_version,
                     .shard_count = config.array.shard_count};
+    catalog.has_access_rules = catalog.feature_version >= kSecondFeatureVersion && !is_local_array(config);
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
     catalog.bucket_locations.fill(get_bucket_location(config));
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();

@@ -104,6 +104,7 @@ void CatalogService::publish_catalog(Catalog catalog) {
     changed_.notify_all();
     if (snapshot_ && catalog.version <= snapshot_->version) return;
     catalog.version_tree = make_version_tree(catalog);
+    catalog.access_rules = catalog.select_access_rules(config_);
     std::erase_if(replaced_snapshots_, [](const CatalogSnapshot& replaced) { return replaced.use_count() <= 1; });
     replaced_snapshots_.push_back(std::exchange(snapshot_, std::make_shared<const Catalog>(std::move(catalog))));
     on_catalog_(*snapshot_);

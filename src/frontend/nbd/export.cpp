@@ -72,9 +72,11 @@ Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& na
     std::optional<Volume> volume = catalog.find_snapshot(name.volume_name);
     if (const Volume* writable = catalog.find_volume(name.volume_name)) volume = *writable;
     if (!volume || !is_visible_since(catalog, *volume, host, catalog.version)) {
+        const bool is_restricted = catalog.access_rules.is_loopback_restricted && is_loopback_host(host.address);
         return make_error(StatusCode::kNotFound,
-                          "no such {0} is granted to {1}: see `vdarray {0} list` and `vdarray host grant`",
-                          SnapshotName::parse(name.volume_name) ? "snapshot" : "volume", host.address);
+                          "no such {0} is granted to {1}: see `vdarray {0} list` and `vdarray host grant`{2}",
+                          SnapshotName::parse(name.volume_name) ? "snapshot" : "volume", host.address,
+                          is_restricted ? ", or set hosts.allow_unrestricted_loopback = true" : "");
     }
     const uint32_t id = get_export_id(*volume);
     if (name.volume_id.value_or(id) == id) return *std::move(volume);

@@ -55,7 +55,11 @@ def list_exits():
 
 def detect_fault():
     start_name_servers(WORK_DIRECTORY)
-    start_array(*(f"{name}.host={name}.array.test" for name in CONTROLLERS))
+    start_array(
+        "admin.allow_plaintext=true",
+        "hosts.allow_unrestricted_loopback=true",
+        *(f"{name}.host={name}.array.test" for name in CONTROLLERS),
+    )
     run_cli("volume", "create", "ledger", "--size", "1GiB")
     assert try_write(0) and try_write(1)
     if "--control" not in sys.argv:

@@ -59,6 +59,8 @@ def detect_fault():
         "store.flush_age=30s",
         "controller.worker_count=4",
         "controller.reserve_failover_workers=true",
+        "admin.allow_plaintext=true",
+        "hosts.allow_unrestricted_loopback=true",
         *(f"{name}.host={name}.array.test" for name in DRIVES),
     )
     run_cli("volume", "create", *VOLUMES, "--size", "1GiB")
