@@ -56,6 +56,9 @@ struct AsyncFile::Transfer {
             remaining = remaining.get_slice(result, remaining.size() - result);
             if (!remaining.empty()) return false;
             promise.set_value();
+        } else if (result == -EAGAIN || result == -EINTR) {
+            is_retried = true;
+            return false;
         } else if (result == 0) {
             promise.set_value(
                 make_error(StatusCode::kOutOfRange, "offset {} is at or beyond the end of the file", offset));
@@ -79,6 +82,7 @@ struct AsyncFile::Transfer {
     uint64_t offset = 0;
     Buffer remaining;
     Promise<Status> promise;
+    bool is_retried = false;  // A kernel thread then runs it, and waits for a full device queue.
 };
 
 Future<Result<AsyncFile>> AsyncFile::open_for_reading(Reactor& reactor, std::string path) {
@@ -149,7 +153,7 @@ void AsyncFile::submit_transfer(Transfer transfer) const {
                      transfer.remaining.data(), transfer.remaining.size(), transfer.offset);
     entry->rw_flags = transfer.get_flags();
     // Otherwise the submission blocks in Linux 6.1: of a write on a frozen file system, and of a read on a full queue.
-    if (transfer.write_mode != WriteMode::kSynced) entry->flags |= IOSQE_ASYNC;
+    if (transfer.write_mode != WriteMode::kSynced || transfer.is_retried) entry->flags |= IOSQE_ASYNC;
 }
 
 }  // namespace vdarray
