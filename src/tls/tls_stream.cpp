@@ -3,6 +3,27 @@
 #include <openssl/err.h>
 
 namespace vdarray {
+namespace {
+
+// RFC 8446, section 5.5, limits an AES-GCM key to 2^24.5 records.
+constexpr uint64_t kRecordsPerKey = uint64_t{1} << 20;
+
+// The count belongs to the session, which can outlive a stream.
+uint64_t& get_sent_record_count(SSL* session) {
+    static const int index = SSL_get_ex_new_index(
+        0, nullptr, nullptr, nullptr,
+        [](void*, void* count, CRYPTO_EX_DATA*, int, long, void*) { delete static_cast<uint64_t*>(count); });
+    if (SSL_get_ex_data(session, index) == nullptr) SSL_set_ex_data(session, index, new uint64_t(0));
+    return *static_cast<uint64_t*>(SSL_get_ex_data(session, index));
+}
+
+// TLS 1.2 has no key update.
+bool try_update_sending_key(SSL* session) {
+    return SSL_version(session) < TLS1_3_VERSION ||
+           (SSL_key_update(session, SSL_KEY_UPDATE_NOT_REQUESTED) == 1 && SSL_do_handshake(session) == 1);
+}
+
+}  // namespace
 
 TlsStream::TlsStream(std::shared_ptr<SSL> session, std::unique_ptr<Connection> transport, OutputQueue plaintext)
     : transport_(std::move(transport)), session_(std::move(session)), plaintext_(std::move(plaintext)) {
@@ -60,6 +81,8 @@ void TlsStream::encrypt_output() {
         const int size = SSL_write(session, vectors_[0].iov_base, static_cast<int>(vectors_[0].iov_len));
         if (size <= 0) return transport_->close_after_send();
         plaintext_.consume(size);
+        if (++get_sent_record_count(session) % kRecordsPerKey == 0 && !try_update_sending_key(session))
+            return transport_->close_after_send();
     }
     if (plaintext_.get_size() > 0 || (!is_closing_ && !is_output_ending_)) return;
     if (SSL_is_init_finished(session) == 1 && (SSL_get_shutdown(session) & SSL_SENT_SHUTDOWN) == 0) {
