@@ -6,30 +6,11 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
-#include <semaphore>
-
 #include "common/error_code.h"
 #include "common/files.h"
 
 namespace vdarray {
 namespace {
-
-// Blocks the accepting thread while every worker is busy, so that the kernel's listen queue bounds waiting connections.
-class BoundedThreadPool final : public httplib::ThreadPool {
-public:
-    BoundedThreadPool() : ThreadPool(HttpServer::kConnectionCount) {}
-
-    void enqueue(std::function<void()> serve_connection) override {
-        idle_workers_.acquire();
-        ThreadPool::enqueue([this, serve_connection = std::move(serve_connection)] {
-            serve_connection();
-            idle_workers_.release();
-        });
-    }
-
-private:
-    std::counting_semaphore<> idle_workers_{HttpServer::kConnectionCount};
-};
 
 // The library matches header lines of up to 8 KiB with std::regex, which recurses for each character. The default stack
 // size follows RLIMIT_STACK, and is 2 MiB if that is unlimited.
@@ -178,7 +159,6 @@ Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& conf
 
 HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string token)
     : server_(std::move(server)), built_in_token_(std::move(token)) {
-    server_->new_task_queue = [] { return new BoundedThreadPool; };
     server_->set_tcp_nodelay(true);
     server_->set_default_headers(
         {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
@@ -194,7 +174,9 @@ HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string toke
                                             "Content-Encoding is not supported; send the body uncompressed"));
             return httplib::Server::HandlerResponse::Handled;
         }
-        const Status status = needs_token(request) ? authenticate(request).status() : Status();
+        if (!needs_token(request)) return httplib::Server::HandlerResponse::Unhandled;
+        Status status = authenticate(request).status();
+        if (status.ok()) status = acquire_request_slot();
         if (status.ok()) return httplib::Server::HandlerResponse::Unhandled;
         set_result(response, record_refusal(request, parse_target(request), status));
         return httplib::Server::HandlerResponse::Handled;
@@ -330,6 +312,8 @@ void HttpServer::add_public_document(const std::string& path, const std::string&
                      if (find_user_ && absl::IsUnauthenticated(status) && !get_bearer_token(request).empty()) {
                          return set_result(response, record_refusal(request, parse_target(request), status));
                      }
+                     std::unique_lock anonymous_slot(anonymous_slots_, std::defer_lock);
+                     status.ok() ? acquire_request_slot().IgnoreError() : anonymous_slot.lock();
                      response.set_content(make_content(status.ok()), content_type);
                  });
 }

@@ -5,6 +5,7 @@
 
 #include "admin/api_request.h"
 #include "admin/audit_log.h"
+#include "admin/connection_limits.h"
 #include "admin/http_transport.h"
 #include "admin/precondition.h"
 #include "admin/roles.h"
@@ -29,8 +30,6 @@ bool is_refusal(const Status& status);
 // other request is a change: it needs a role that permits it, and is recorded in the audit log before its handler runs.
 class HttpServer {
 public:
-    static constexpr size_t kConnectionCount = 8;  // Served at once. Others wait in the listen queue.
-
     using Handler = std::function<Result<Json>(const ApiRequest&)>;
     // Returns nullopt for an unknown token.
     using UserFinder = std::function<Result<std::optional<AdminUser>>(const std::string& token)>;
@@ -80,6 +79,7 @@ private:
     UserFinder find_user_;
     std::shared_ptr<AuditLog> audit_log_ = make_local_audit_log();
     std::vector<std::string> public_paths_;
+    RequestSlots anonymous_slots_;  // For making a public document, and not for sending it.
 };
 
 }  // namespace vdarray

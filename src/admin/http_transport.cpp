@@ -5,6 +5,9 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 
+#include <thread>
+
+#include "admin/connection_limits.h"
 #include "common/config_file.h"
 #include "io/socket.h"
 
@@ -36,7 +39,7 @@ Result<ServerTlsContext> load_tls_context(const Config::Admin& config) {
 // A blocking socket, with or without TLS, whose reads fail beyond a limit.
 class LimitedStream final : public httplib::Stream {
 public:
-    LimitedStream(int socket, SSL_CTX* tls_context) : socket_(socket), chain_(BIO_new_socket(socket, BIO_CLOSE)) {
+    LimitedStream(int socket, SSL_CTX* tls_context) : socket_(socket), chain_(BIO_new_socket(socket, BIO_NOCLOSE)) {
         if (tls_context != nullptr) chain_ = BIO_push(BIO_new_ssl(tls_context, 0), chain_);
     }
     LimitedStream(const LimitedStream&) = delete;
@@ -86,10 +89,28 @@ private:
     bool is_client_required_ = false;
 };
 
+// LimitedServer starts the thread itself, because the library's task does not expose its socket.
+class InlineTaskQueue final : public httplib::TaskQueue {
+public:
+    void enqueue(std::function<void()> task) override { task(); }
+    void shutdown() override {}
+};
+
+// The connection of one thread.
+struct ServedConnection {
+    ConnectionTable& table;
+    ConnectionTable::Handle& handle;
+    const LimitedStream& stream;
+    std::unique_lock<RequestSlots> slot;
+};
+
+thread_local ServedConnection* current_connection = nullptr;
+
 class LimitedServer final : public httplib::Server {
 public:
     LimitedServer(ServerTlsContext tls_context, std::filesystem::path config_path)
         : initial_tls_context_(std::move(tls_context)), config_path_(std::move(config_path)) {
+        new_task_queue = [] { return new InlineTaskQueue; };
         // The library sets both as options of each accepted socket.
         set_read_timeout(kIoTimeout);
         set_write_timeout(kIoTimeout);
@@ -116,15 +137,33 @@ private:
     }
 
     bool process_and_close_socket(int socket) override {
-        uint8_t first_byte = 0;
-        if (TEMP_FAILURE_RETRY(recv(socket, &first_byte, 1, MSG_PEEK)) != 1) {
-            close(socket);
+        const ConnectionTable::Handle handle = connections_.add_connection(socket);
+        try {
+            std::thread([this, socket, own_handle = handle]() mutable {
+                serve_connection(socket, own_handle);
+                close_connection(socket, own_handle);
+            }).detach();
+        } catch (const std::system_error&) {  // The process has reached its limit of threads.
+            close_connection(socket, handle);
             return false;
         }
+        return true;
+    }
+
+    void close_connection(int socket, const ConnectionTable::Handle& handle) {
+        connections_.remove_connection(handle);
+        close(socket);
+    }
+
+    void serve_connection(int socket, ConnectionTable::Handle& handle) {
+        uint8_t first_byte = 0;
+        if (TEMP_FAILURE_RETRY(recv(socket, &first_byte, 1, MSG_PEEK)) != 1) return;
         const ServerTlsContext tls_context = select_tls_context(first_byte);
         LimitedStream stream(socket, tls_context.get());
+        ServedConnection connection{connections_, handle, stream, {request_slots_, std::defer_lock}};
+        current_connection = &connection;
         bool is_closed = false;
-        return process_request(stream, true, is_closed, [&stream](httplib::Request& request) {
+        process_request(stream, true, is_closed, [&stream](httplib::Request& request) {
             request.ranges.clear();  // Each range would get its own copy of the response.
             // The library discards a body whose Content-Length is too large, so that the client receives the error.
             const bool has_length = request.has_header("Content-Length") && !request.has_header("Transfer-Encoding");
@@ -133,13 +172,24 @@ private:
             if (request.method != "GET") stream.require_connected_client();
             if (stream.is_abandoned()) request.path.clear();  // Matches no route.
         });
+        current_connection = nullptr;
     }
 
     const ServerTlsContext initial_tls_context_;
     const std::filesystem::path config_path_;
+    ConnectionTable connections_;
+    RequestSlots request_slots_;
 };
 
 }  // namespace
+
+Status acquire_request_slot() {
+    ServedConnection& connection = *current_connection;
+    connection.table.mark_authenticated(connection.handle);
+    connection.slot.lock();
+    if (!connection.stream.is_abandoned()) return {};
+    return make_error(StatusCode::kInvalidArgument, "the client closed its connection before the change began");
+}
 
 Status check_tls_files(const Config::Admin& config) { return load_tls_context(config).status(); }
 

@@ -21,6 +21,10 @@ constexpr const char* kBaseStatusHeader = "Base-Status-Id";
 // Fails if a node could not load the certificate and key of `config`.
 Status check_tls_files(const Config::Admin& config);
 
+// Call once from a handler whose request has a valid token. Waits for a slot, which the connection keeps until it
+// closes. Fails if the client of a change has disconnected by then.
+Status acquire_request_slot();
+
 // Returns a server that answers one request per connection, over TLS if `config` has a certificate. Commands
 // take the scheme and the trusted certificate from the current file, so until its restart the server also accepts TLS
 // with the certificate that `config_path` names.

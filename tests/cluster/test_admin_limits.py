@@ -3,8 +3,10 @@
 import contextlib
 import gzip
 import resource
+import select
 import socket
 import ssl
+import time
 
 import pytest
 
@@ -73,3 +75,21 @@ def test_a_long_range_header_does_not_overflow_a_small_stack(make_cluster):
         with socket.create_connection(("127.0.0.1", cluster.get_node(0)["admin_port"]), timeout=30) as connection:
             connection.sendall(b"GET /metrics HTTP/1.1\r\nRange: bytes=" + ranges + b"\r\n\r\n")
             assert connection.recv(8) == b"HTTP/1.1"
+
+
+def test_slow_clients_without_a_token_do_not_block_a_request_with_one(make_cluster):
+    cluster = make_cluster().start()
+    address = ("127.0.0.1", cluster.get_node(0)["admin_port"])
+    with contextlib.ExitStack() as stack:
+        # More than the limit of anonymous connections, and fewer than the listen queue holds.
+        *slow_clients, client = [stack.enter_context(socket.create_connection(address, timeout=60)) for _ in range(100)]
+        client.sendall(b"GET /v1/log HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n" % cluster.get_token().encode())
+        poller = select.poll()
+        poller.register(client, select.POLLIN)
+        deadline = time.monotonic() + 60
+        while not poller.poll(100):
+            assert time.monotonic() < deadline
+            for slow_client in slow_clients:
+                with contextlib.suppress(ConnectionError):
+                    slow_client.send(b"G")
+        assert client.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
