@@ -17,4 +17,4 @@ The same tester found two more faults of that verification:
 | Symptom | Fix | Cost | Test |
 |---|---|---|---|
 | A damaged object of a drive that was down kept the hold pending. | The owner rebuilds it from parity. An absent or truncated one still waits for its drive. | None | `test_a_hold_repairs_the_damaged_objects_of_a_drive_that_is_down` |
-| By reading: an object could vanish between its download and the end of the others. | The owner lists the objects again. | One listing per shard and hold | `test_a_hold_waits_for_an_object_that_vanishes_after_its_listing` |
+| By reading: an object could vanish between its download and the end of the others. | The owner lists the objects again. | One listing per shard and hold | `test_a_hold_waits_for_an_object_that_vanishes_after_its_download` |

@@ -60,7 +60,7 @@ Result<Json> release_hold(const AdminClient& client, const std::string& name, Du
 void add_hold_commands(CLI::App& parent) {
     CLI::App& hold = *parent.add_subcommand("hold", "Flush, and keep that restore point's objects in the bucket");
     const auto name = add_value<std::string>(hold, "name", "NAME", "Name of the new hold");
-    const auto timeout = add_timeout_option(hold, 24h);  // It waits for an outage of the bucket to end.
+    const auto timeout = add_timeout_option(hold, 24h);  // It reads every object.
     set_api_request(
         hold, [=](const AdminClient& client) { return create_hold(client, *name, Duration(*timeout)); },
         [=](const Json& result) {

@@ -2,6 +2,7 @@
 
 #include "bucket/request_policy.h"
 #include "drive/bucket_witness.h"
+#include "drive/object_verifier.h"
 #include "drive/repair_scheduler.h"
 #include "drive/strip_read_server.h"
 #include "drive/strip_reconciler.h"
@@ -52,6 +53,7 @@ public:
           repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
           scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
           replicator_(runtime_, index_, local_strips_, repair_, pacer_),
+          object_verifier_(runtime_, index_, reconciler_, pacer_),
           write_server_(runtime_, index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_reader, local_strips_.get_overflow(),
                             TrafficClass::kLowLatency, std::bind_front(&LocalDiskService::post_reports, this)),
@@ -131,6 +133,8 @@ private:
                 return query_strips(channel, message);
             case MessageType::kDeleteStrips:
                 return start_request<DeleteStrips>(channel, message);
+            case MessageType::kVerifyObject:
+                return start_request<VerifyObject>(channel, message);
             case MessageType::kReplicateStrip:
                 return start_request<ReplicateStrip>(channel, message);
             case MessageType::kUpdateLiveSet:
@@ -179,6 +183,11 @@ private:
     Task<Status> execute_request(DeleteStrips request, Buffer /*attachment*/) {
         for (const StripKey& key : request.keys) CO_RETURN_IF_ERROR(check_key(key));
         co_return co_await write_server_.delete_strips(std::move(request.keys));
+    }
+
+    Task<Status> execute_request(VerifyObject request, Buffer /*attachment*/) {
+        CO_RETURN_IF_ERROR(check_key(request.key));
+        co_return co_await object_verifier_.verify_object(request);
     }
 
     Task<Status> execute_request(ReplicateStrip request, Buffer /*attachment*/) {
@@ -335,6 +344,7 @@ private:
     StripRepair repair_;
     RepairScheduler scheduler_;
     StripReplicator replicator_;
+    ObjectVerifier object_verifier_;
     StripWriteServer write_server_;
     StripReadServer foreground_reads_;
     StripReadServer background_reads_;

@@ -35,6 +35,7 @@ enum class MessageType : uint16_t {
     kReadStrip = 49,
     kReportStrip = 50,
     kDeleteStrips = 51,
+    kVerifyObject = 52,
     kConfirmReplies = 53,
     kStoreStrip = 54,
     kUploadStrip = 55,

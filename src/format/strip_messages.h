@@ -69,6 +69,18 @@ struct DeleteStrips {
     VDARRAY_TAGGED_FIELDS(keys)
 };
 
+// The drive downloads the object, which need not be live. Success means that its checksum is valid.
+// From kSecondFeatureVersion.
+struct VerifyObject {
+    static constexpr MessageType kType = MessageType::kVerifyObject;
+    using Reply = StripReply;
+
+    StripKey key;
+    HoldId hold_id = kNoHold;  // An earlier success for this hold, as under a previous owner, replaces the download.
+
+    VDARRAY_TAGGED_FIELDS(key, hold_id)
+};
+
 struct StripEntry {
     StripKey key;
     uint32_t size = 0;

@@ -6,7 +6,7 @@
 
 #include "io/object_listing.h"
 #include "io/retry.h"
-#include "segment/object_repair.h"
+#include "segment/segment_verifier.h"
 #include "segment/segment_writer.h"
 #include "segment/strip_reader.h"
 
@@ -89,10 +89,11 @@ public:
         co_return segments;
     }
 
-    Task<> repair_objects(ShardAddress shard, SegmentId segment, bool reports_to_drives) override {
-        if (!connect_drive_group(shard.get_drive_groups(segment).back())) co_return;
-        co_await repair_segment_objects(runtime_, get_writer().get_links(), shard.get_strip_keys(segment),
-                                        reports_to_drives);
+    Task<Status> verify_objects(ShardAddress shard, SegmentId segment, HoldId hold_id, bool uses_drives) override {
+        const SegmentKeys keys = shard.get_strip_keys(segment);
+        if (!connect_drive_group(shard.get_drive_groups(segment).back()))
+            co_return (co_await reject_read(keys[0])).status();
+        co_return co_await verifier_.verify_objects(get_writer().get_links(), keys, hold_id, uses_drives);
     }
 
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return get_writer().get_links(); }
@@ -156,6 +157,7 @@ private:
     StripReader reader_;
     StripReader shared_link_reader_;
     std::optional<SegmentWriter> writer_;
+    SegmentVerifier verifier_{runtime_};
     NodeDirectory::Subscription subscription_;
 };
 

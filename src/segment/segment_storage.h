@@ -78,9 +78,11 @@ public:
     // Returns every segment with a strip in the object store or, with `needs_all_strips`, with all of them. Gives an
     // error if a page failed.
     virtual Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, bool needs_all_strips) = 0;
-    // One attempt of repair_segment_objects.
-    virtual Task<> repair_objects(ShardAddress /*shard*/, SegmentId /*segment*/, bool /*reports_to_drives*/) {
-        co_return;
+    // Succeeds if all the objects of the segment had valid checksums after the creation of `hold_id`.
+    // Without `uses_drives`, this thread downloads them all.
+    virtual Task<Status> verify_objects(ShardAddress /*shard*/, SegmentId /*segment*/, HoldId /*hold_id*/,
+                                        bool /*uses_drives*/) {
+        co_return absl::UnimplementedError("this storage cannot verify objects");
     }
     // The links that carry writes and deletions, by drive. Needs traffic_class=kBulk.
     virtual std::span<const std::unique_ptr<DriveLink>> get_write_links() = 0;

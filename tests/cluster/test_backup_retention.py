@@ -1,7 +1,6 @@
 """Collection keeps the data of holds that the bucket has and the catalog lacks."""
 
 import os
-import re
 import shutil
 import time
 
@@ -103,21 +102,19 @@ def test_a_waiting_deletion_keeps_the_holds_of_a_copy_that_replaces_the_bucket(b
         array.stop()
 
 
-def test_a_hold_waits_for_an_object_that_vanishes_after_its_listing(backup):
+def test_a_hold_waits_for_an_object_that_vanishes_after_its_download(backup):
     array, bucket_proxy, _ = backup
 
-    def delete_after_listing(request):
-        if not re.search(r"/strips/0\w+/\w+/$", request.parameters.get("prefix", "")):
-            return request.operation == "PUT" and "/strips/0" in request.target and DENIAL
+    def delete_after_download(request):
+        if "/strips/0" not in request.target:
+            return None
+        if request.operation != "GET" or "range" in request.headers:
+            return request.operation == "PUT" and DENIAL
         response = bucket_proxy.forward_request(request)
-        keys = re.findall("<Key>(.*?)</Key>", response.body.decode())
-        if not keys:
-            time.sleep(0.2)  # The empty shards take the hold after the listing of the other one has expired.
-        for key in keys:
-            bucket_proxy.forward_request(Request("DELETE", f"/{BUCKET}/{key}"))
+        bucket_proxy.forward_request(Request("DELETE", request.target))
         return response
 
-    bucket_proxy.set_fault(delete_after_listing)
+    bucket_proxy.set_fault(delete_after_download)
     assert "still pending" in array.get_cli_error("array", "hold", "second", "--timeout", "3s")
     bucket_proxy.set_fault(None)
     wait_until(lambda: array.run_json("array", "holds")[0]["state"] == "active", "the hold is active")

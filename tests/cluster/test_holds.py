@@ -163,11 +163,12 @@ def zero_object(data):
     return bytes(len(data))
 
 
-def test_a_hold_waits_for_the_repair_of_truncated_objects(make_cluster):
+@pytest.mark.parametrize("damage_object", [truncate_object, zero_object])
+def test_a_hold_waits_for_the_repair_of_damaged_objects(make_cluster, damage_object):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
     cluster.stop()
     for path in list_objects(cluster, f"{array_id}/strips/"):
-        path.write_bytes(truncate_object(path.read_bytes()))
+        path.write_bytes(damage_object(path.read_bytes()))
     cluster.start_node(OBJECT_STORE)
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/strips/0"}])
     assert "still pending" in cluster.start().get_cli_error("array", "hold", "nightly", "--timeout", "4s")
@@ -176,21 +177,23 @@ def test_a_hold_waits_for_the_repair_of_truncated_objects(make_cluster):
     assert verify_hold(cluster, "nightly")["is_whole"]
 
 
-def test_a_hold_reads_no_strip_and_verify_finds_its_corrupt_objects(make_cluster):
+def test_a_takeover_repeats_no_download_for_a_pending_hold(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
-    cluster.set_bucket_denials([{"operations": ["GET"], "prefix": f"{array_id}/strips/", "effect": "hang"}])
-    cluster.run_cli("array", "hold", "nightly", "--timeout", "10s")
-    cluster.kill_nodes(OBJECT_STORE)
-    for path in list_objects(cluster, f"{array_id}/strips/0003/"):
-        path.write_bytes(zero_object(path.read_bytes()))
-    cluster.start_node(OBJECT_STORE)
-    assert not verify_hold(cluster, "nightly")["is_whole"]
-    cluster.wait_until_healthy()
-    cluster.run_cli("array", "verify")
-    assert verify_hold(cluster, "nightly")["is_whole"]
+    stored_size = sum(path.stat().st_size for path in list_objects(cluster, f"{array_id}/strips/"))
+
+    def get_downloaded_size():
+        return cluster.sum_metric("vdarray_object_store_get_bytes_total", DRIVES)
+
+    initial_size = get_downloaded_size()
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    wait_until(lambda: get_downloaded_size() - initial_size >= stored_size, "the drives have read every object")
+    cluster.kill_nodes(CONTROLLERS[1])
+    cluster.set_bucket_denials([])
+    wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
+    assert get_downloaded_size() - initial_size < 1.4 * stored_size  # The killed controller owned half.
 
 
-@pytest.mark.xfail(strict=False, reason="A hold compares only the names and sizes of its objects.")
 def test_an_active_hold_has_no_corrupt_object(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
     cluster.kill_nodes(OBJECT_STORE)
@@ -206,11 +209,11 @@ def wait_until_holds_are_active(cluster):
                "the holds are active")
 
 
-def test_a_volume_can_be_deleted_while_a_hold_lists_its_objects(make_cluster):
+def test_a_volume_can_be_deleted_while_a_hold_reads_its_objects(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     shard = cluster.list_volumes()[VOLUMES[0]]["shard"]
     strip_names = {name for name in list_strip_names(cluster, array_id) if int(name.split("-")[3], 16) == shard}
-    cluster.set_bucket_denials([{"operations": ["LIST"], "prefix": f"{array_id}/strips/0000/{shard:04x}/"}])
+    cluster.set_bucket_denials([{"operations": ["GET"], "prefix": f"{array_id}/strips/0", "effect": "hang"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
     cluster.run_cli("volume", "delete", VOLUMES[0], "--force", "--purge")
     assert VOLUMES[0] not in cluster.list_volumes()
@@ -308,7 +311,7 @@ def test_a_hold_has_no_object_until_every_shard_has_flushed(make_cluster):
     verify_volumes(cluster.start(), contents)
 
 
-@pytest.mark.parametrize("damage_object", [truncate_object, None])
+@pytest.mark.parametrize("damage_object", [zero_object, truncate_object, None])
 def test_a_hold_repairs_the_damaged_objects_of_a_drive_that_is_down(make_cluster, damage_object):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
     cluster.kill_nodes(DRIVES[3], OBJECT_STORE)

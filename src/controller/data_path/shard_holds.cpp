@@ -16,10 +16,9 @@ constexpr Duration kUnlistedHoldCheckInterval = 5s;
 constexpr Duration kMinAuditInterval = 30s;
 constexpr Duration kAuditIntervalPerSegment = 40ms;  // 80 minutes for a shard of 5 TB, like a drive's listing.
 constexpr size_t kMaxReportedSegmentCount = 4;       // A drive that finds an object absent lists its whole prefix.
-constexpr size_t kMaxConcurrentRepairCount = 4;
 constexpr int kAuditsPerIntervalAfterFailure = 10;
-// A small shard is listed again before the hold becomes active. That would take one of 5 TB several seconds more.
-constexpr Duration kListingLifetimePerSegment = 1ms;
+constexpr size_t kConcurrentVerificationCount = 8;
+constexpr size_t kMaxInvalidSegmentCount = 64;  // An attempt to take a hold then ends.
 // The drives repair only live strips, so a hold needs a later root after this many checks have found damage.
 constexpr int kMaxDamagedCheckCount = 6;
 
@@ -77,6 +76,7 @@ ShardHolds::ShardHolds(const Options& options)
 // An owner starts with a catalog that is at least as new as that of its predecessor.
 void ShardHolds::apply_catalog(const Catalog& catalog) {
     version_tree_ = catalog.version_tree;
+    can_drives_verify_objects_ = catalog.feature_version >= kSecondFeatureVersion;
     has_volume_with_lost_map_ = std::ranges::any_of(catalog.volumes, [&](const auto& entry) {
         const Volume& volume = entry.second;
         return volume.shard == address_.shard && (!volume.is_deleting || catalog.is_kept_for_hold(volume)) &&
@@ -124,10 +124,11 @@ Task<Result<bool>> ShardHolds::take_hold(HoldId id, RestorePointId restore_point
     entry.segments.reset();
     entry.taken_id.reset();
     entry.is_audited = false;
+    entry.check = {id, std::move(entry.check.valid_ids)};
     Result<bool> is_partial;
     int damaged_check_count = 0;
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
-        is_partial = co_await check_strips(root, entry);
+        is_partial = co_await check_strips(root, entry.check);
         if (is_partial.ok() && !*is_partial) is_partial = co_await has_lost_sectors(root.checkpoint.state);
         if (is_damage(is_partial.status()) && ++damaged_check_count == kMaxDamagedCheckCount) co_return is_partial;
         if (!is_partial.ok()) continue;
@@ -141,19 +142,18 @@ Task<Result<bool>> ShardHolds::take_hold(HoldId id, RestorePointId restore_point
     co_return is_partial;
 }
 
-// The last shard can take a hold much later than this one.
+// The last shard can take a hold hours after this one.
 Task<bool> ShardHolds::audit_pending_hold(HoldId id) {
     Entry& entry = entries_.at(id);
-    if (runtime_.executor.get_time() < entry.listing_expiry_time) co_return entry.is_audited = true;
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
         const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
         if (!whole_segments.ok()) continue;
-        entry.is_audited = contains_all_segments(*whole_segments, entry.expected_segments);
+        entry.is_audited = contains_all_segments(*whole_segments, entry.check.expected_segments);
         co_return entry.is_audited;
     }
 }
 
-Task<Result<bool>> ShardHolds::check_strips(Root root, Entry& entry) const {
+Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const {
     const ShardRedundancy redundancy = options_.store.get_status().redundancy;
     // Collection soon releases a lost segment that no volume uses.
     const bool has_lost_data =
@@ -165,36 +165,71 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, Entry& entry) const {
     CO_RETURN_IF_ERROR(segments.status());
     const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
-    entry.listing_expiry_time = runtime_.executor.get_time() + kListingLifetimePerSegment * segments->size();
-    entry.expected_segments.clear();
-    std::vector<SegmentId> invalid_ids;
+    check.unread_ids.clear();
+    check.expected_segments.clear();
+    std::vector<SegmentId> unlisted_ids;
     for (const ListedSegment& segment : *segments) {
         const bool is_lost =
             redundancy.incomplete_segments && std::ranges::binary_search(*redundancy.incomplete_segments, segment.id);
-        if (is_lost ? !has_lost_data : !contains_segment(*whole_segments, segment)) invalid_ids.push_back(segment.id);
-        if (!is_lost) entry.expected_segments.push_back(segment);
+        const bool is_unlisted = !is_lost && !contains_segment(*whole_segments, segment);
+        if (is_unlisted) unlisted_ids.push_back(segment.id);
+        if (is_unlisted || (is_lost && !has_lost_data)) check.invalid_ids.push_back(segment.id);
+        if (!is_lost && !check.valid_ids.contains(segment.id)) check.unread_ids.push_back(segment.id);
+        if (!is_lost) check.expected_segments.push_back(segment);
         is_partial |= is_lost;
     }
-    if (invalid_ids.empty()) co_return is_partial || has_volume_with_lost_map_;
-    co_await repair_segments(std::move(invalid_ids));
+    if (check.invalid_ids.empty() && !check.unread_ids.empty()) {
+        co_await run_verifications(check);
+        // An object can have vanished during the hours since its download.
+        if (check.invalid_ids.empty()) co_return co_await check_strips(std::move(root), check);
+    }
+    if (check.invalid_ids.empty()) co_return is_partial || has_volume_with_lost_map_;
+    report_segments(std::exchange(check.invalid_ids, {}));
+    // A drive that is down ignores the report, and only a verification rebuilds its objects.
+    check.unread_ids = std::move(unlisted_ids);
+    co_await run_verifications(check);
+    check.invalid_ids.clear();
     co_return absl::NotFoundError("the bucket lacks a valid strip");
 }
 
-Task<> ShardHolds::repair_segments(std::vector<SegmentId> segments) const {
-    std::vector<Task<>> repairs;
-    for (size_t index = 0; index < segments.size(); ++index) {
-        const auto repair_objects = [storage = background_thread_.storage, address = address_, id = segments[index],
-                                     index] {
-            return storage->repair_objects(address, id, /*reports_to_drives=*/index < kMaxReportedSegmentCount);
+Task<> ShardHolds::run_verifications(ObjectCheck& check) const {
+    std::vector<Task<>> verifications;
+    while (verifications.size() < kConcurrentVerificationCount) verifications.push_back(verify_unread_segments(check));
+    co_await await_all(std::move(verifications));
+}
+
+Task<> ShardHolds::verify_unread_segments(ObjectCheck& check) const {
+    while (!check.unread_ids.empty() && check.invalid_ids.size() < kMaxInvalidSegmentCount) {
+        const SegmentId id = check.unread_ids.back();
+        check.unread_ids.pop_back();
+        const auto verify_objects = [storage = background_thread_.storage, address = address_, id,
+                                     hold_id = check.hold_id, uses_drives = can_drives_verify_objects_] {
+            return storage->verify_objects(address, id, hold_id, uses_drives);
         };
-        repairs.push_back(forward_result(run_task_on(*background_thread_.tasks, repair_objects), [](Unit) {}));
-        if (repairs.size() == kMaxConcurrentRepairCount || index + 1 == segments.size())
-            co_await await_all(std::exchange(repairs, {}));
+        const Status status = co_await run_task_on(*background_thread_.tasks, verify_objects);
+        if (status.ok()) {
+            check.valid_ids.insert(id);
+        } else {
+            check.invalid_ids.push_back(id);
+        }
     }
 }
 
+void ShardHolds::report_segments(std::vector<SegmentId> segments) const {
+    segments.resize(std::min(segments.size(), kMaxReportedSegmentCount));
+    const BackgroundThread& thread = background_thread_;
+    thread.tasks->get_executor().post([storage = thread.storage, address = address_, segments] {
+        const auto links = storage->get_write_links();
+        for (const SegmentId& segment : segments) {
+            for (const StripKey& key : address.get_strip_keys(segment)) {
+                if (key.drive < links.size()) links[key.drive]->report_strip(key);
+            }
+        }
+    });
+}
+
 void ShardHolds::activate_hold(HoldId id, const Hold& hold, Entry& entry) {
-    entry.expected_segments = {};
+    entry.check = {};
     if (hold.manifest_key && entry.taken_id == hold.manifest_key->id && entry.segments)
         return start_audits(*hold.manifest_key, entry);
     entry.segments.reset();

@@ -27,10 +27,10 @@ public:
     void apply_catalog(const Catalog& catalog);
     bool is_hold_pending(HoldId id) const { return entries_.contains(id) && entries_.at(id).is_pending; }
     // These two must be cancelled before the hold stops being pending.
-    // Lists the objects of `root`, and makes it the hold's root. Gives HeldRoot::is_partial, or an error if the
+    // Verifies the objects of `root`, and makes it the hold's root. Gives HeldRoot::is_partial, or an error if the
     // bucket has lost an object, after which the hold needs a new marker.
     Task<Result<bool>> take_hold(HoldId id, RestorePointId restore_point_id, Root root);
-    // Gives true if a recent listing has every strip that take_hold found. Requires that take_hold has succeeded.
+    // Gives true if a new listing has every strip that take_hold verified. Requires that take_hold has succeeded.
     Task<bool> audit_pending_hold(HoldId id);
     // Precedes each deletion of segments.
     Task<> find_unlisted_holds() { return unlisted_holds_.find_roots(); }
@@ -38,6 +38,15 @@ public:
     ShardHoldStatus get_status() const;
 
 private:
+    // The progress of reading the objects of a pending hold.
+    struct ObjectCheck {
+        HoldId hold_id = kNoHold;
+        absl::btree_set<SegmentId> valid_ids;  // Of all attempts.
+        std::vector<SegmentId> unread_ids;
+        std::vector<SegmentId> invalid_ids;
+        std::vector<ListedSegment> expected_segments;  // Those of the root that the array has not lost.
+    };
+
     struct Entry {
         explicit Entry(Executor& executor) : tasks(executor) {}
 
@@ -46,9 +55,7 @@ private:
         std::optional<std::vector<ListedSegment>> segments;
         std::optional<RestorePointId> taken_id;  // Of `segments`, if this owner has taken the hold.
         std::optional<StoredRootKey> root_key;   // Set once the hold is active and `segments` is loaded.
-        // While it is pending: the segments of the root that the array has not lost.
-        std::vector<ListedSegment> expected_segments;
-        Instant listing_expiry_time = Instant::min();  // Until then, the listing of take_hold also serves as the audit.
+        ObjectCheck check;
         bool is_pending = false;
         bool is_active = false;
         bool is_damaged = false;
@@ -57,10 +64,15 @@ private:
         TaskScope tasks;
     };
 
-    // Fails while a strip of `root` that is not lost is absent from the bucket or has a wrong size. Otherwise gives
+    // Fails while a strip of `root` that is not lost is absent or damaged in the bucket. Otherwise gives
     // true if a segment or a part of the block map is lost.
-    Task<Result<bool>> check_strips(Root root, Entry& entry) const;
-    Task<> repair_segments(std::vector<SegmentId> segments) const;
+    Task<Result<bool>> check_strips(Root root, ObjectCheck& check) const;
+    // Runs verify_unread_segments several times concurrently.
+    Task<> run_verifications(ObjectCheck& check) const;
+    // Moves segments from `check.unread_ids` to the other two members, until enough are invalid.
+    Task<> verify_unread_segments(ObjectCheck& check) const;
+    // Makes the drives verify and repair these segments now.
+    void report_segments(std::vector<SegmentId> segments) const;
     void activate_hold(HoldId id, const Hold& hold, Entry& entry);
     Task<> recover_hold(HoldId id, std::optional<RestorePointKey> manifest_key, Entry& entry);
     Task<> load_hold(StoredRootKey key, Entry& entry);
@@ -79,6 +91,7 @@ private:
     std::map<HoldId, Entry> entries_;
     std::shared_ptr<const VersionTree> version_tree_;
     bool has_volume_with_lost_map_ = false;  // See Lineage::lost_map_volume_limit.
+    bool can_drives_verify_objects_ = false;
     bool is_audit_requested_ = false;
     DiscoveredRoots unlisted_holds_;  // Those that the bucket has and the catalog lacks.
     TaskScope audits_;

@@ -1,7 +1,7 @@
 """A drive that is known to reach a stale copy must not verify a hold's objects there.
 
 Trigger: 3 drives restart with the endpoint of a backup copy, and `status` names them. Their strip objects in the
-array's bucket are truncated.
+array's bucket have wrong contents of the right size.
 Expected: `array hold` fails, or `array verify --bucket-only --hold` succeeds.
 --control: the 3 drives restart with the array's endpoint.
 """
@@ -27,7 +27,7 @@ def detect_fault():
     for index in range(3):
         for key in array.list_keys(f"{array.get_status()['array_id']}/strips/{index:04}/"):
             size = len(array.send_bucket_request("GET", f"/vdarray/{key}"))
-            array.send_bucket_request("PUT", f"/vdarray/{key}", bytes(size // 2))
+            array.send_bucket_request("PUT", f"/vdarray/{key}", bytes(size))
     hold = array.run_cli("array", "hold", "nightly", "--timeout", "8s", check=False)
     print_result("hold", hold)
     if hold.returncode != 0:
