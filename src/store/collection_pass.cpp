@@ -6,6 +6,7 @@
 #include "encryption/block_cipher.h"
 #include "store/block_completion.h"
 #include "store/family_usage_counter.h"
+#include "store/segment_packer.h"
 #include "store/version_pruner.h"
 #include "store/victim_selection.h"
 
@@ -331,6 +332,20 @@ private:
 };
 
 }  // namespace
+
+uint64_t estimate_step_memory(const CollectionPlan& plan, const ShardSummary& shard, size_t strip_size) {
+    constexpr uint64_t kMaxMapBytesPerEntry = 20;
+    constexpr uint64_t kBytesPerMarkedBlock = 36;  // A LiveBlock, and its index.
+    const size_t data_strip_count = plan.pool.get_data_strip_count();
+    const uint64_t segment_size = data_strip_count * strip_size;
+    const uint64_t pipeline_size = get_segment_pipeline_depth(segment_size, plan.min_pipeline_bytes) * segment_size;
+    const uint64_t entry_count = shard.bottom_entry_count + shard.upper_entry_count;
+    const uint64_t written_bytes =
+        std::min(pipeline_size, shard.stored_bytes) + std::min(pipeline_size, kMaxMapBytesPerEntry * entry_count);
+    return written_bytes * (data_strip_count + kParityStripCount) / data_strip_count +
+           kBytesPerMarkedBlock * std::min(entry_count, plan.max_step_block_count) +
+           std::min<uint64_t>(kMaxPendingBlockCount * kBlockSize, shard.stored_bytes);
+}
 
 Task<Result<PassOutput>> run_collection_step(const JobContext& context, const PassInput& input,
                                              const Run** unreadable_run) {

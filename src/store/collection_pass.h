@@ -21,6 +21,9 @@ struct PassOutput {
     std::set<SegmentId> unreadable_segments;   // Those of the input, and the victims that could not be read.
 };
 
+// Returns an upper bound for the segments in flight, the marked blocks and the pending reads of one step.
+uint64_t estimate_step_memory(const CollectionPlan& plan, const ShardSummary& shard, size_t strip_size);
+
 // One mark-and-sweep pass. Merges all the runs into a base run, which counts the live bytes of every segment and finds
 // the live blocks of the candidates. Then copies those of the best candidates, the victims, to new segments.
 //

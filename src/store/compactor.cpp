@@ -34,6 +34,8 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       manifest_(manifest),
       deleter_(deleter),
       shard_(options.address.shard),
+      budget_(options.collection_budget),
+      strip_size_(options.config.store.strip_size),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
       combines_small_segments_(options.config.injection.flush_block_count == 0),
       max_step_block_count_(std::max(options.config.store.collection_step_size / kBlockSize, segment_block_capacity_)),
@@ -103,13 +105,38 @@ SpaceUsage Compactor::get_deletion_usage() const {
 
 Task<> Compactor::schedule_merges() {
     for (;;) {
-        if (const std::optional<CollectionPlan> plan = plan_next_pass()) scope_.spawn(collect_garbage(*plan));
+        start_due_step();
         if (RunList runs = select_tier(); runs.size() >= kMergeFanIn) {
             co_await merge_tier(std::move(runs));
         } else {
             co_await manifest_.get_change_condition().wait();
         }
     }
+}
+
+// A step that waits is planned again at each heartbeat, because the pool's free space changes.
+void Compactor::start_due_step() {
+    std::optional<CollectionPlan> plan = plan_next_pass();
+    if (!plan) {
+        // Whether a step is due also depends on a random draw, which must not cost the position in the queue.
+        if (pending_reservation_ && pending_reservation_->is_granted()) pending_reservation_.reset();
+        return;
+    }
+    plan->pool = pool_;
+    plan->max_step_block_count = max_step_block_count_;
+    plan->min_pipeline_bytes = get_min_pipeline_bytes();
+    if (!pending_reservation_) {
+        pending_reservation_ = std::make_shared<CollectionBudget::Reservation>(
+            budget_, estimate_step_memory(*plan, ShardSummary::make(*manifest_.get_runs()), strip_size_));
+    }
+    if (pending_reservation_->is_granted())
+        scope_.spawn(collect_garbage(*std::move(plan), std::exchange(pending_reservation_, nullptr)));
+}
+
+uint64_t Compactor::get_min_pipeline_bytes() const {
+    const double stored_bytes = get_usage().stored_bytes;
+    const double share = stored_bytes / (stored_bytes + other_stored_bytes_);
+    return kPipelineSeconds * std::max(flushed_bytes_per_second_, share * kMinPoolBytesPerSecond);
 }
 
 RunList Compactor::get_collectable_runs() const {
@@ -261,16 +288,11 @@ void Compactor::abandon_pass(const RunList& runs, const Run* unreadable_run) {
     deleter_.request_sweep();
 }
 
-Task<> Compactor::collect_garbage(CollectionPlan plan) {
+Task<> Compactor::collect_garbage(CollectionPlan plan, std::shared_ptr<CollectionBudget::Reservation> reservation) {
     // Their padding counts as garbage, and would make the small segments victims.
     if (!combines_small_segments_) plan.max_victim_live_fraction = 0;
     const Instant start_time = get_time();
     if (plan.is_rebalancing()) rebalancer_.record_pass_start(start_time);
-    plan.pool = pool_;
-    plan.max_step_block_count = max_step_block_count_;
-    const double stored_bytes = get_usage().stored_bytes;
-    const double share = stored_bytes / (stored_bytes + other_stored_bytes_);
-    plan.min_pipeline_bytes = kPipelineSeconds * std::max(flushed_bytes_per_second_, share * kMinPoolBytesPerSecond);
     const PassInput input = make_pass_input(plan);
     if (!input.runs.front()->is_partial()) {
         pass_start_time_ = start_time;
@@ -281,11 +303,11 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     Result<PassOutput> output;
     {
         const Manifest::JobPin pin(manifest_, plan.max_relocated_bytes);
-        output = co_await jobs_.run_job(
-            [input, unreadable_run](const JobContext& context) {
-                return run_collection_step(context, input, unreadable_run.get());
-            },
-            pin.get_size(), manifest_.get_pruning_tree());
+        // The job owns the reservation, because it can outlive this object.
+        auto job = [input, unreadable_run, reservation = std::move(reservation)](const JobContext& context) {
+            return run_collection_step(context, input, unreadable_run.get());
+        };
+        output = co_await jobs_.run_job(std::move(job), pin.get_size(), manifest_.get_pruning_tree());
     }
     newest_collected_run_ = nullptr;
     pass_end_time_ = get_time();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/collection_budget.h"
 #include "store/collection_pass.h"
 #include "store/rebalancer.h"
 #include "store/segment_deleter.h"
@@ -27,7 +28,10 @@ private:
     void reset_history();
     void schedule_start_draw();
     Task<> schedule_merges();
+    // Starts the next step of collection, if one is due and the CollectionBudget has memory for it.
+    void start_due_step();
     std::optional<CollectionPlan> plan_next_pass() const;
+    uint64_t get_min_pipeline_bytes() const;
     // Returns the runs above the unreadable one, or all of them if there is none or it is due for another attempt.
     RunList get_collectable_runs() const;
     size_t count_small_segments(const RunList& runs) const;
@@ -38,7 +42,7 @@ private:
     bool has_segments_to_widen(const RunList& runs) const;
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
-    Task<> collect_garbage(CollectionPlan plan);
+    Task<> collect_garbage(CollectionPlan plan, std::shared_ptr<CollectionBudget::Reservation> reservation);
     Status install_output(const RunList& inputs, MergeOutput output);
     Task<> report_unreadable_run(Status error);
     Instant get_time() const { return scope_.get_executor().get_time(); }
@@ -49,12 +53,15 @@ private:
     Manifest& manifest_;
     SegmentDeleter& deleter_;
     const ShardId shard_;
+    const std::shared_ptr<CollectionBudget> budget_;
+    const size_t strip_size_;
     const size_t segment_block_capacity_;
     const bool combines_small_segments_;
     const uint64_t max_step_block_count_;
     const uint64_t write_buffer_size_;
     const Duration heartbeat_interval_;
     Rebalancer rebalancer_;
+    std::shared_ptr<CollectionBudget::Reservation> pending_reservation_;  // Of a step that has not started.
     PoolSpace pool_;
     uint64_t other_stored_bytes_ = 0;  // Of the other shards in `pool_`.
     double mean_unflushed_bytes_ = 0;  // Of the pool.

@@ -22,9 +22,9 @@ size_t get_segment_block_capacity(size_t strip_size, size_t data_strip_count) {
                                (kBlockSize + kEncryptionOverhead + kChunkTrailerSize + kRunBytesPerBlock));
 }
 
-size_t get_segment_pipeline_depth(uint64_t segment_size) {
+size_t get_segment_pipeline_depth(uint64_t segment_size, uint64_t min_pipeline_bytes) {
     constexpr size_t kPipelineBytes = 100 * kMiB;  // 500 MB/s at an upload latency of 200 ms.
-    return std::clamp<size_t>(kPipelineBytes / segment_size, 3, 20);
+    return std::max(std::clamp<size_t>(kPipelineBytes / segment_size, 3, 20), 1 + min_pipeline_bytes / segment_size);
 }
 
 SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters, Placement placement,
@@ -99,8 +99,7 @@ Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
 
 Task<> SegmentPacker::yield_thread() {
     co_await sleep_for(0ns);
-    const size_t pipeline_depth =
-        std::max(get_segment_pipeline_depth(get_segment_capacity()), 1 + min_pipeline_bytes_ / get_segment_capacity());
+    const size_t pipeline_depth = get_segment_pipeline_depth(get_segment_capacity(), min_pipeline_bytes_);
     while (in_flight_count_ + 1 >= pipeline_depth) co_await segment_written_.wait();
 }
 

@@ -7,7 +7,7 @@ namespace vdarray {
 // Returns how many uncompressed blocks fit in one segment together with their run.
 size_t get_segment_block_capacity(size_t strip_size, size_t data_strip_count = kNarrowDataStripCount);
 // Returns how many segments one writer, or one shard's flush, is filling or writing at a time.
-size_t get_segment_pipeline_depth(uint64_t segment_size);
+size_t get_segment_pipeline_depth(uint64_t segment_size, uint64_t min_pipeline_bytes = 0);
 
 // Packs chunks into as many segments as they need, and writes each one as soon as it is full. Strips are padded to a
 // common length, so they are filled evenly.

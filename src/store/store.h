@@ -56,6 +56,7 @@ public:
 
 class BlockCipher;
 class BulkLogReader;
+class CollectionBudget;
 
 // A thread for packing, merging, collection and bulk transfers. Use it through run_task_on(*tasks, ...).
 struct BackgroundThread {
@@ -107,6 +108,7 @@ struct StoreOptions {
     Sequence last_recovered_sequence = 0;  // Records after checkpoint.flushed_sequence up to this one are in `log`.
     uint64_t write_buffer_size = 0;
     uint64_t map_cache_size = 0;
+    std::shared_ptr<CollectionBudget> collection_budget;  // Not null. Shared by the stores of the controller.
 };
 
 // Runs on the shard's worker. Accepts records from the moment it is created, while it opens its manifest and replays

@@ -210,7 +210,8 @@ void StoreHarness::depose_owner() {
                               .checkpoint = state_.checkpoint,
                               .last_recovered_sequence = state_.get_last_sequence(),
                               .write_buffer_size = settings_.write_buffer_size,
-                              .map_cache_size = settings_.map_cache_size});
+                              .map_cache_size = settings_.map_cache_size,
+                              .collection_budget = settings_.collection_budget});
     owner.store->set_version_tree(version_tree_);
 }
 

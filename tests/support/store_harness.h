@@ -5,6 +5,7 @@
 #include <set>
 
 #include "encryption/block_cipher.h"
+#include "store/collection_budget.h"
 #include "store/payload_arena.h"
 #include "store/store.h"
 #include "store/version_tree.h"
@@ -101,6 +102,7 @@ struct StoreSettings {
     ShardId shard = 0;
     uint64_t collection_step_size = Config::Store().collection_step_size;
     bool is_encrypted = true;
+    std::shared_ptr<CollectionBudget> collection_budget = std::make_shared<CollectionBudget>();
 };
 
 class StoreHarness {

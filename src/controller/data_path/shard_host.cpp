@@ -88,7 +88,7 @@ Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
     shard.owner = std::make_unique<ShardOwner>(
         ShardOwner::Options{options_.runtime, options_.config, shard.drive_group->batcher, shard.takeover, *storage_,
                             cipher_, write_cache_, options_.background_threads, options_.bulk_read_threads,
-                            options_.catalog, options_.listener},
+                            options_.collection_budget, options_.catalog, options_.listener},
         std::move(recovered));
     options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
     shard.opened.notify_all();

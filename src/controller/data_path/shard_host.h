@@ -27,6 +27,7 @@ public:
         ControllerIdentity controller;
         std::span<const BackgroundThread> background_threads;
         std::span<const BackgroundThread> bulk_read_threads;
+        std::shared_ptr<CollectionBudget> collection_budget;
         const KeyRing& data_keys;
         const CatalogSnapshot& catalog;
         Listener& listener;

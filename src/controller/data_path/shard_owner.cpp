@@ -119,7 +119,8 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .durable_checkpoint = root.local_checkpoint ? std::optional(root.checkpoint) : std::nullopt,
          .last_recovered_sequence = log_.get_last_recovered_sequence(),
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
-         .map_cache_size = limits.map_cache_size / catalog_->shard_count});
+         .map_cache_size = limits.map_cache_size / catalog_->shard_count,
+         .collection_budget = options.collection_budget});
     stored_roots_.emplace(options.runtime, address,
                           options.background_threads[root.shard % options.background_threads.size()]);
     holds_.emplace(ShardHolds::Options{*stored_roots_, log_, *store_, catalog_->shard_count});

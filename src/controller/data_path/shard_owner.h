@@ -41,6 +41,7 @@ public:
         WriteCache& write_cache;
         std::span<const BackgroundThread> background_threads;
         std::span<const BackgroundThread> bulk_read_threads;
+        std::shared_ptr<CollectionBudget> collection_budget;
         const CatalogSnapshot& catalog;  // Not null. Changes as the worker receives newer ones.
         Listener& listener;
     };

@@ -17,6 +17,7 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
                {context.controller.index, context.controller.boot_id + static_cast<uint32_t>(index)},
                context.background_threads,
                context.bulk_read_threads,
+               context.collection_budget,
                context.data_keys,
                catalog_,
                *this,

@@ -4,6 +4,7 @@
 #include "controller/data_path/scheduler/delay_controller.h"
 #include "controller/volume_service.h"
 #include "log/takeover.h"
+#include "store/collection_budget.h"
 #include "store/store.h"
 
 namespace vdarray {
@@ -33,6 +34,7 @@ struct WorkerContext {
     ControlPlane* control_plane = nullptr;
     std::shared_ptr<DelayController::Reports> delay_reports =
         std::make_shared<DelayController::Reports>(config.controller.worker_count);
+    std::shared_ptr<CollectionBudget> collection_budget = std::make_shared<CollectionBudget>();
     std::vector<Worker*> workers;
     std::vector<BackgroundThread> background_threads;
     std::vector<BackgroundThread> bulk_read_threads;

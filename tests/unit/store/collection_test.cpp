@@ -1,5 +1,5 @@
 // Garbage collection, deletion and space limits.
-#include "store/collection_policy.h"
+#include "store/collection_pass.h"
 #include "store_fixture.h"
 
 namespace vdarray {
@@ -55,6 +55,61 @@ TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
         ASSERT_LE(storage.get_stored_bytes(), harness->pool_capacity);
     }
     expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Collection, PassWaitsForMemoryAndPrecedesLaterReservations) {
+    using Reservation = CollectionBudget::Reservation;
+    const double pass_count = harness->get_counter("store_collection_passes_total");
+    std::optional<Reservation> earlier(std::in_place, settings.collection_budget, CollectionBudget::kDefaultCapacity);
+    discard_even_blocks();
+    harness->flush_records();
+    simulation.run_for(1min);
+    EXPECT_EQ(harness->get_counter("store_collection_passes_total"), pass_count);
+
+    std::optional<Reservation> later(std::in_place, settings.collection_budget, CollectionBudget::kDefaultCapacity);
+    storage.are_reads_paused = storage.is_object_store_paused = true;
+    earlier.reset();
+    simulation.run_for(1s);
+    EXPECT_FALSE(later->is_granted());
+    storage.are_reads_paused = storage.is_object_store_paused = false;
+    ASSERT_TRUE(simulation.run_until([&] { return later->is_granted(); }, 1min));
+    simulation.run_for(1s);
+    EXPECT_EQ(harness->get_counter("store_collection_passes_total"), pass_count + 1);
+    later.reset();
+    EXPECT_TRUE(wait_until_stored_at_most(kDataSize, 1min));
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Collection, PassThatIsNoLongerDueFreesItsMemory) {
+    using Reservation = CollectionBudget::Reservation;
+    std::optional<Reservation> earlier(std::in_place, settings.collection_budget, CollectionBudget::kDefaultCapacity);
+    discard_even_blocks();
+    harness->flush_records();
+    simulation.run_for(1min);
+    const Reservation later(settings.collection_budget, 2 * CollectionBudget::kDefaultCapacity);
+    harness->pool_space = PoolSpace();  // No pass is due in a pool of unknown capacity.
+    simulation.run_for(1s);
+    earlier.reset();
+    EXPECT_FALSE(later.is_granted());
+    simulation.run_for(1s);
+    EXPECT_TRUE(later.is_granted());
+}
+
+TEST(CollectionBudgetTest, AdmitsOneLargestStepPerBackgroundThreadAtTheDefaultSettings) {
+    const Config::Store store;
+    const CollectionPlan plan{
+        .max_step_block_count = store.collection_step_size / kBlockSize,
+        .pool = PoolSpace::make(std::vector<DriveGroupCapacity>(2, {90'000 * kGiB}), {}, kWideSegmentWidth)};
+    const uint64_t size =
+        estimate_step_memory(plan, {.stored_bytes = 5000 * kGiB, .bottom_entry_count = 900'000'000}, 8 * kMiB);
+    EXPECT_GE(size, 2 * 3 * kWideSegmentWidth * 8 * kMiB);
+    const auto budget = std::make_shared<CollectionBudget>();
+    std::deque<CollectionBudget::Reservation> reservations;
+    for (int shard = 0; shard < 32; ++shard) reservations.emplace_back(budget, size);
+    EXPECT_EQ(std::ranges::count_if(reservations, &CollectionBudget::Reservation::is_granted), 8);
+    reservations.pop_front();
+    EXPECT_TRUE(reservations[7].is_granted());
+    EXPECT_FALSE(reservations[8].is_granted());
 }
 
 TEST_F(Collection, StaysWithinCapacityWhileABacklogDrains) {
