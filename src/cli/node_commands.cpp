@@ -105,7 +105,8 @@ Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
 }
 
 [[noreturn]] void run_drive(Config config, const std::filesystem::path& config_path, size_t index) {
-    apply_drive_defaults(config, index, detect_node_resources());
+    const NodeResources resources = detect_node_resources();
+    apply_drive_defaults(config, index, resources);
     const DriveNodeConfig& drive = config.get_drive_node(index);
     const auto restart_process = prepare_drive_restart(config, config_path, drive);
     NodeProcess process(config, config_path, drive, *config.preallocation.drive_memory);
@@ -141,7 +142,8 @@ Task<Result<KeyList>> reload_keys(Config::Encryption settings) {
                          .on_fatal_error = exit_with_error,
                          .restart_process = restart_process,
                          .prepare_spare_disk = std::bind_front(prepare_spare_directory, drive.data_directory),
-                         .read_controllers = make_controller_list_reader(config, config_path)});
+                         .read_controllers = make_controller_list_reader(config, config_path),
+                         .memory_bytes = resources.memory_bytes});
     add_node_routes(process.get_admin_server(), process.get_metrics());
     add_secret_rotation_routes(process.get_admin_server(), config, node->get_directory());
     process.run();

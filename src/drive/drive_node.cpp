@@ -33,7 +33,7 @@ public:
           metrics_(options_.foreground.metrics),
           disk_(options_.foreground.executor, options_.log_device,
                 [this](Status error) { leave_service(std::move(error)); }),
-          device_(options_.foreground.executor, disk_, metrics_),
+          device_(options_.foreground.executor, disk_, metrics_, options.memory_bytes),
           strips_(make_strip_service(options_, bucket_guard_, options.background.object_store)),
           transition_timer_(options_.foreground.executor),
           scope_(options_.foreground.executor) {

@@ -24,6 +24,7 @@ struct DriveOptions {
     std::function<Status(const std::optional<FormerSlot>&)> prepare_spare_disk;
     // Returns the controllers that the configuration file lists now. Null: those of `config`.
     std::function<std::vector<ControllerNodeConfig>()> read_controllers;
+    uint64_t memory_bytes = UINT64_MAX;  // Of the machine or container.
 };
 
 // Recovers or formats its log device, then listens.

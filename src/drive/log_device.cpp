@@ -17,6 +17,8 @@ constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 constexpr uint64_t kMaxReserveDivisor = 4;
 constexpr size_t kReservedWindowCount = 3;  // One for the owner, and the others for takeovers.
 constexpr uint64_t kFlushThresholdDivisor = 4;
+constexpr uint64_t kIndexBytesPerFragment = 80;  // With the unused capacity of FragmentIndex's windows.
+static_assert(sizeof(IndexedFragment) < kIndexBytesPerFragment);
 constexpr size_t kMaxLostFragmentHeadersSize = 8 * kMiB;  // Half of the largest reply.
 
 void append_log_id(std::vector<uint64_t>& log_ids, uint64_t log_id) {
@@ -38,10 +40,11 @@ void move_legacy_beacon_serial_numbers(Superblock& superblock) {
 
 }  // namespace
 
-LogDevice::LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics)
+LogDevice::LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics, uint64_t memory_bytes)
     : executor_(executor),
       disk_(disk),
       metrics_(metrics),
+      max_fragment_count_(memory_bytes / 2 / kIndexBytesPerFragment),
       stored_superblock_(executor, disk, kSuperblockRegion),
       lease_(executor, disk, stored_superblock_),
       ring_(disk, superblock_),
@@ -135,6 +138,7 @@ Task<Status> LogDevice::recover(Random& random) {
         co_await recover_ring(ring_, superblock_, [this](const RecordHeader& header, FragmentLocation location) {
             Shard& shard = get_shard(header.shard);
             shard.index.recover_fragment({header, location}, shard.metadata.root);
+            fragments_.add_fragment(location.write_position);
         });
     for (const RecordHeader& header : ring.salvaged_headers) get_shard(header.shard).salvaged_headers.push_back(header);
     superblock_.boot_position = ring.head_position;
@@ -359,7 +363,7 @@ bool LogDevice::has_space(uint64_t fragments_size, const Append& request) const 
     if (request.repair_epoch) return size <= ring_.get_size();
     // The rest of the reserve is never lent, so that a takeover can repair the tail without the bucket.
     if (request.may_use_reserve) return size <= get_capacity_bytes() + get_reserve_size(1);
-    return size <= get_capacity_bytes() &&
+    return size <= get_capacity_bytes() && fragments_.get_count() < max_fragment_count_ &&
            writer_->get_head_position() - writer_->get_durable_position() < kMaxUnwrittenBytes;
 }
 
@@ -369,6 +373,7 @@ LogPosition LogDevice::store_fragment(const FragmentView& fragment) {
     if (needs_fragment(header)) {
         const FragmentLocation location = writer_->append_fragment(fragment);
         index.insert_fragment({header, location});
+        fragments_.add_fragment(location.write_position);
         return location.write_position;
     }
     const IndexedFragment* stored = index.find_fragment(header.epoch, header.sequence);
@@ -406,6 +411,7 @@ Task<> LogDevice::store_positions() {
     superblock_.durable_position = durable_position;
     co_await stored_superblock_.wait_until_durable(store_superblock());
     durable_tail_position_ = std::max(durable_tail_position_, tail_position);
+    fragments_.remove_fragments_before(durable_tail_position_);
 }
 
 Task<> LogDevice::store_positions_periodically() {
@@ -423,10 +429,17 @@ uint64_t LogDevice::get_reserve_size(size_t window_count) const {
 
 uint64_t LogDevice::get_capacity_bytes() const { return ring_.get_size() - get_reserve_size(kReservedWindowCount); }
 
+uint64_t LogDevice::get_effective_used_bytes() const {
+    const double fill = std::min(1.0, static_cast<double>(fragments_.get_count()) / max_fragment_count_);
+    return std::max<uint64_t>(get_used_bytes(), fill * get_capacity_bytes());
+}
+
 std::vector<ShardId> LogDevice::get_shards_to_flush() const {
     const LogPosition head_position = writer_->get_head_position();
     const uint64_t threshold = std::min(head_position, get_capacity_bytes() / kFlushThresholdDivisor);
-    const LogPosition limit = std::max(flush_position_, head_position - threshold);
+    const LogPosition limit =
+        std::max({flush_position_, head_position - threshold,
+                  fragments_.get_position_of_newest(max_fragment_count_ / kFlushThresholdDivisor)});
     std::vector<ShardId> shards;
     for (const auto& [id, shard] : shards_) {
         if (shard.index.get_oldest_position() < limit) shards.push_back(id);

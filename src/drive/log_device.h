@@ -4,6 +4,7 @@
 #include <map>
 
 #include "drive/device_lease.h"
+#include "drive/fragment_counter.h"
 #include "drive/log_writer.h"
 #include "drive/mirrored_value.h"
 #include "drive/shard_index.h"
@@ -15,7 +16,9 @@ namespace vdarray {
 // must satisfy is_valid_shard().
 class LogDevice {
 public:
-    LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics);
+    // The log is also full once an index of all its fragments would take half of the machine's `memory_bytes`. A
+    // restart or a return to the durable checkpoint can need that index.
+    LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics, uint64_t memory_bytes);
 
     // Recovers the device, or formats it if it is blank or has lost all its metadata. Must succeed before any other
     // call. If `accept_feature_version` refuses the stored version, the device is left unchanged.
@@ -76,6 +79,8 @@ public:
     uint64_t get_capacity_bytes() const;
     bool is_hung() const { return disk_.is_hung(); }
     uint64_t get_used_bytes() const { return writer_->get_head_position() - durable_tail_position_; }
+    // get_used_bytes(), or the fraction of the capacity that the fragments take of their limit if that is more.
+    uint64_t get_effective_used_bytes() const;
 
     // Oldest first.
     std::vector<ShardId> get_shards_to_flush() const;
@@ -127,6 +132,8 @@ private:
     Executor& executor_;
     FailStopDisk& disk_;
     LogMetrics& metrics_;
+    const uint64_t max_fragment_count_;
+    FragmentCounter fragments_;  // From `durable_tail_position_` on.
     Superblock superblock_;
     MirroredValue stored_superblock_;
     DeviceLease lease_;

@@ -236,7 +236,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .array_id = device_.get_array_id(),
                                 .catalog_epoch = get_catalog_epoch(device_.get_metadata(kCatalogShard)),
                                 .log_capacity_bytes = device_.get_capacity_bytes(),
-                                .log_used_bytes = device_.get_used_bytes(),
+                                .log_used_bytes = device_.get_effective_used_bytes(),
                                 .log_durable_position = device_.get_writer().get_durable_position(),
                                 .device_id = device_.get_device_id(),
                                 .has_copied_catalog = device_.has_copied_catalog(),

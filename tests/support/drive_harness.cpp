@@ -42,8 +42,16 @@ bool DriveHarness::start_drive(size_t index, Duration timeout) {
     process_ = &simulation.add_process("drive", 2);
     disk_ = device.open(process_->get_thread(0).executor);
     for (const size_t thread : {0, 1}) files_[thread] = directory_.open(process_->get_thread(thread).executor);
-    node_ = make_drive_node({config_, index, process_->get_runtime(0), *disk_, *files_[0], process_->get_runtime(1),
-                             *files_[1], [this](Status error) { fatal_error = std::move(error); }});
+    DriveOptions options{config_,
+                         index,
+                         process_->get_runtime(0),
+                         *disk_,
+                         *files_[0],
+                         process_->get_runtime(1),
+                         *files_[1],
+                         [this](Status error) { fatal_error = std::move(error); }};
+    options.memory_bytes = memory_bytes;
+    node_ = make_drive_node(options);
     const DriveNodeConfig& drive = config_.drives[index];
     client_ = make_channel_client(simulation.get_runtime(),
                                   {{drive.host, drive.log_port}, drive.name, config_.array.secret}, handler_);

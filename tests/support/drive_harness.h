@@ -43,6 +43,7 @@ public:
     Simulation simulation;
     SimulatedDevice& device;
     Status fatal_error;
+    uint64_t memory_bytes = UINT64_MAX;  // For the next start.
 
 private:
     Config config_;

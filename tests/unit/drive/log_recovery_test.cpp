@@ -273,18 +273,34 @@ TEST(FragmentHeaderTest, RecordChecksumDetectsEveryFlippedBit) {
     }
 }
 
-// The index exceeds the ring, as the fragment of a discard is smaller than its entry.
-TEST_F(LogRecoveryTest, ExpectedFailureIndexOfAFullLogIsSmallerThanTheLog) {
-    constexpr size_t kBatchSize = 1000;
+// The fragment of a discard is smaller than its index entry.
+TEST_F(LogRecoveryTest, IndexOfALogFullOfDiscardsFitsInHalfOfTheMemory) {
+    constexpr size_t kBatchSize = 100;
+    memory_bytes = 480 * kKiB;
+    ASSERT_TRUE(restart_drive());
+    commit_root(make_root(0, kFirstEpoch, 1));
     size_t record_count = 0;
-    for (;; record_count += kBatchSize) {
+    const auto append_discards = [&](const Append& request = {}) {
         std::vector<Buffer> fragments(kBatchSize);
         for (size_t index = 0; index < kBatchSize; ++index)
             fragments[index] = make_test_fragment(0, kFirstEpoch, record_count + 1 + index, 0);
-        if (call(Append{}, concatenate_buffers(fragments)).body.is_log_full) break;
-    }
-    EXPECT_GT(record_count * sizeof(IndexedFragment), send_heartbeat().log_used_bytes);
-    EXPECT_GT(send_heartbeat().log_used_bytes, 0.8 * send_heartbeat().log_capacity_bytes);
+        const bool is_stored = !call(request, concatenate_buffers(fragments)).body.is_log_full;
+        if (is_stored) record_count += kBatchSize;
+        return is_stored;
+    };
+    while (send_heartbeat().shards_to_flush.empty()) ASSERT_TRUE(append_discards());
+    const size_t count_at_flush_request = record_count;
+    while (append_discards()) continue;
+    EXPECT_LT(count_at_flush_request, record_count / 2);
+    EXPECT_LT(record_count * sizeof(IndexedFragment), memory_bytes / 2);
+    EXPECT_EQ(send_heartbeat().log_used_bytes, send_heartbeat().log_capacity_bytes);
+
+    ASSERT_TRUE(restart_drive());
+    EXPECT_FALSE(append_discards());
+    EXPECT_TRUE(append_discards({.repair_epoch = kFirstEpoch}));
+    commit_root(make_root(0, kFirstEpoch, 2, record_count));
+    EXPECT_LT(send_heartbeat().log_used_bytes, send_heartbeat().log_capacity_bytes / 2);
+    EXPECT_TRUE(append_discards());
 }
 
 TEST_F(LogRecoveryTest, RefusesADeviceWithForeignData) {
