@@ -17,8 +17,8 @@ constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 constexpr uint64_t kMaxReserveDivisor = 4;
 constexpr size_t kReservedWindowCount = 3;  // One for the owner, and the others for takeovers.
 constexpr uint64_t kFlushThresholdDivisor = 4;
-constexpr uint64_t kIndexBytesPerFragment = 80;  // With the unused capacity of FragmentIndex's windows.
-static_assert(sizeof(IndexedFragment) < kIndexBytesPerFragment);
+// A window of FragmentIndex has capacity for all its records, of which a drive normally gets 5 in 7.
+constexpr uint64_t kIndexBytesPerFragment = sizeof(IndexedFragment) * 7 / 5;
 constexpr size_t kMaxLostFragmentHeadersSize = 8 * kMiB;  // Half of the largest reply.
 
 void append_log_id(std::vector<uint64_t>& log_ids, uint64_t log_id) {

@@ -276,7 +276,7 @@ TEST(FragmentHeaderTest, RecordChecksumDetectsEveryFlippedBit) {
 // The fragment of a discard is smaller than its index entry.
 TEST_F(LogRecoveryTest, IndexOfALogFullOfDiscardsFitsInHalfOfTheMemory) {
     constexpr size_t kBatchSize = 100;
-    memory_bytes = 480 * kKiB;
+    memory_bytes = 672 * kKiB;
     ASSERT_TRUE(restart_drive());
     commit_root(make_root(0, kFirstEpoch, 1));
     size_t record_count = 0;
