@@ -37,7 +37,7 @@ void expect_reads(Script& script, RecordedConnection& connection, uint32_t size,
 
 void read_with_each_faulty_drive(DriveFault fault, Script& script) {
     std::vector<RecordedConnection*> connections;
-    for (ShardId shard = 0; shard < script.context.config.array.shard_count; ++shard) {
+    for (uint32_t shard = 0; shard < script.context.config.array.shard_count; ++shard) {
         connections.push_back(script.connect(shard % kControllerCount, shard));
         write_data(script, *connections.back());
     }
