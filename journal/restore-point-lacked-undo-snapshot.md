@@ -7,4 +7,5 @@
   points alike.
 - **Cost.** A rollback delays the next restore point until its undo snapshot is active. Rollbacks that overlap without a pause delay it for
   as long.
+- **Failed attempt.** A first test only slowed the log devices, and passed without the fix. It now stalls the shard.
 - **Tests.** `SnapshotServiceTest.NoRestorePointHasARollbackWithoutItsUndoSnapshot`.

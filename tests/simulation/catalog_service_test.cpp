@@ -257,9 +257,12 @@ TEST(SnapshotServiceTest, SnapshotOfAnIdleVolumeReportsNoStall) {
 
 TEST(SnapshotServiceTest, NoRestorePointHasARollbackWithoutItsUndoSnapshot) {
     const auto steps = [](Script& script) {
-        const VolumeId id = create_volume(script, "rolled-back");
-        take_snapshot(script, "base", id);
-        script.set_log_latency(100ms);
+        const CatalogSnapshot initial_catalog = read_catalog(script);
+        const Volume volume = std::ranges::find_if(initial_catalog->volumes, [&](const auto& entry) {
+                                  return script.context.get_drive_group(entry.second.shard) == 1;
+                              })->second;
+        take_snapshot(script, "base", volume.id);
+        script.wait_for(2s);
         size_t max_snapshot_count = 0;
         const auto has_pending_undo_snapshot = [&] {
             for (const auto& [name, data] : script.context.simulation.get_bucket().objects) {
@@ -274,19 +277,19 @@ TEST(SnapshotServiceTest, NoRestorePointHasARollbackWithoutItsUndoSnapshot) {
             }
             return false;
         };
-        constexpr size_t kRollbackCount = 10;
-        for (size_t index = 0; index < kRollbackCount; ++index) {
-            update_catalog(script, [index](Catalog& catalog) {
-                return roll_back_volumes(catalog, {"rolled-back@base"}, fmt::format("undo-{}", index), 0);
-            });
-            for (size_t count = 0; count < 300 + index; ++count) {
-                script.wait_for(10ms);
-                ASSERT_FALSE(has_pending_undo_snapshot());
-            }
+        // The undo snapshot stays pending while its shard is stalled.
+        for (const size_t drive : {7, 8, 9}) script.injector.pause_drive(drive, ClockMode::kRunning);
+        update_catalog(
+            script, [&](Catalog& catalog) { return roll_back_volumes(catalog, {volume.name + "@base"}, "undo", 0); });
+        script.wait_for(500ms);
+        script.injector.heal_all();
+        for (int count = 0; count < 3000; ++count) {
+            script.wait_for(1ms);
+            ASSERT_FALSE(has_pending_undo_snapshot());
         }
-        EXPECT_EQ(max_snapshot_count, kRollbackCount + 1);
+        EXPECT_EQ(max_snapshot_count, 2);
     };
-    expect_no_violation({.steps = steps, .flush_age = 20ms});
+    expect_no_violation({.steps = steps, .shard_count = 4, .drive_group_count = 2, .flush_age = 20ms});
 }
 
 TEST(CatalogServiceTest, RequestForVolumeContentsFailsBeforeTheFirstView) {
