@@ -55,13 +55,13 @@ void Flusher::request_flush(Sequence sequence) {
     buffer_.get_change_condition().notify_all();
 }
 
-void Flusher::set_pool_space(const PoolSpace& pool) {
+void Flusher::set_pool_space(const PoolSpace& pool, bool may_exceed_credit) {
     segment_size_ = pool.get_data_strip_count() * strip_size_;
     is_pool_full_ = is_pool_full(pool);
     const uint64_t credit = get_flush_credit(pool, buffer_.get_size(), segment_size_, log_.is_nearly_full());
     space_credit_ = std::min<int64_t>(space_credit_, 0) + credit;
     blocked_heartbeat_count_ = space_credit_ <= 0 && flushes_.empty() ? blocked_heartbeat_count_ + 1 : 0;
-    if (blocked_heartbeat_count_ >= kMaxHeartbeatsPerFlush) space_credit_ = 1;
+    if (may_exceed_credit && blocked_heartbeat_count_ >= kMaxHeartbeatsPerFlush) space_credit_ = 1;
     buffer_.get_change_condition().notify_all();
 }
 

@@ -14,8 +14,9 @@ public:
     void start_flushing();
     // Flushes the records up to `sequence` without waiting for a full memtable.
     void request_flush(Sequence sequence);
-    // Sets how much may be flushed until the next call.
-    void set_pool_space(const PoolSpace& pool);
+    // Sets how much may be flushed until the next call. With `may_exceed_credit`, flush slows down without free space,
+    // but does not stop.
+    void set_pool_space(const PoolSpace& pool, bool may_exceed_credit);
     // These two describe the memtables that only the local checkpoint covers. An earlier owner's are estimated.
     uint64_t get_local_bytes() const { return local_bytes_; }
     Instant get_oldest_local_time() const {

@@ -85,7 +85,10 @@ public:
     bool is_full() const override { return is_full_; }
     void set_pool_space(const PoolSpace& space) override {
         is_full_ = is_pool_full(space);
-        space_backpressure_ = get_space_backpressure(space);
+        // Only the bucket can then free space, so writes continue in the log instead of waiting for it.
+        const bool does_space_need_bucket =
+            manifest_.has_local_checkpoint() || (space.is_bucket_lost && get_stored_fraction(space) >= 1);
+        space_backpressure_ = does_space_need_bucket ? 0 : get_space_backpressure(space);
         buffer_.set_pool_space(space);
         if (space.controller_stored_bytes > 0) resize_map_cache(space.controller_stored_bytes);
         manifest_.dispose_retired_runs();
@@ -96,7 +99,7 @@ public:
         compactor_.update_redundancy(publisher_.get_redundancy());
         volume_usage_.set_pool_space(space);
         const PoolSpace expected_space = forecast_.predict_space(space, compactor_.get_usage());
-        flusher_.set_pool_space(expected_space);
+        flusher_.set_pool_space(expected_space, /*may_exceed_credit=*/!does_space_need_bucket);
         compactor_.set_released_bytes(volume_usage_.get_released_bytes());
         compactor_.update_conditions(expected_space, applied_sequence_);
     }

@@ -175,6 +175,21 @@ TEST_F(Flush, SlowsDownButContinuesWhileThePoolHasNoFreeSpace) {
     harness->flush_records();
 }
 
+TEST_F(Flush, StopsWithoutDelayingWritesWhileAnOutageOverfillsThePool) {
+    start_store({.write_buffer_size = 16 * kMiB});
+    harness->pool_space = {.capacity_bytes = kGiB, .usage = {.stored_bytes = kGiB * 11 / 10, .live_bytes = kGiB / 2}};
+    simulation.run_for(1s);
+    EXPECT_EQ(get_store().get_backpressure(), 1);
+    harness->pool_space->is_bucket_lost = true;
+    simulation.run_for(1s);
+    write_blocks(0, 20 * segment_block_count);
+    simulation.run_for(30s);
+    EXPECT_EQ(harness->get_counter("store_segments_total", {{"cause", "flush"}}), 0);
+    EXPECT_EQ(get_store().get_backpressure(), 0);
+    harness->pool_space->is_bucket_lost = false;
+    harness->flush_records();
+}
+
 TEST_F(Flush, MergesPartialBlocksWithFewReadsAndLosesOnlyAnUnreadableOne) {
     constexpr uint64_t kBlockCount = 200;
     start_store({.strip_size = kMiB});
