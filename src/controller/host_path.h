@@ -12,8 +12,8 @@ struct HostPath {
     std::string nqn;
     Duration keep_alive_timeout{};  // 0: none.
     std::string address;
-    std::string host_name;    // From the catalog, in ArrayStatus only. Empty if the host is not registered.
-    bool has_volumes = true;  // Likewise. False if the host sees no namespace.
+    std::string host_name;         // From the catalog, in ArrayStatus only. Empty if the host is not registered.
+    bool may_have_volumes = true;  // Likewise. False for an unregistered remote client, which sees no namespace.
 
     VDARRAY_FIELDS(nqn, keep_alive_timeout, address)
 };

@@ -19,7 +19,7 @@ std::string get_host_label(const HostPath& path) {
 std::vector<std::string> list_single_path_hosts(const ControllerStatus& controller, const ControllerStatus& peer) {
     std::set<std::string> labels;
     for (const HostPath& path : controller.host_paths) {
-        if (path.has_volumes) labels.insert(get_host_label(path));
+        if (path.may_have_volumes) labels.insert(get_host_label(path));
     }
     for (const HostPath& path : peer.host_paths) labels.erase(get_host_label(path));
     return {labels.begin(), labels.end()};

@@ -14,7 +14,7 @@ void set_host_names(const Catalog& catalog, ArrayStatus& status) {
         for (HostPath& path : controller.host_paths) {
             path.host_name = names_by_nqn[path.nqn];
             const HostAccess access = catalog.resolve_host_access({.address = path.address, .nqn = path.nqn});
-            path.has_volumes = access.is_unrestricted || !access.granted_volumes.empty();
+            path.may_have_volumes = access.is_unrestricted || access.host != nullptr;
         }
     }
 }

@@ -33,7 +33,8 @@ def fill_catalog(array):
 def detect_bug():
     assert PREVIOUS_BINARY, "VDARRAY_PREVIOUS is not set"
     array = Array(PREVIOUS_BINARY)
-    array.start_cluster("log.device_size=32MiB")
+    # On a busy machine, 0.1.0 can take over a second to update such a catalog, and is then deposed.
+    array.start_cluster("log.device_size=32MiB", "array.failure_timeout=20s")
     volumes = array.create_volumes(2, MIB)
     for volume in volumes:
         volume.fill_range()
@@ -45,7 +46,7 @@ def detect_bug():
         array.run_cli("host", "remove", "host-0")
     array.stop_cluster()
     array.binary = BINARY
-    array.start_cluster()
+    array.start_cluster("array.failure_timeout=1s")
     array.wait_until_healthy(20)
     failures = find_read_failures(volumes, timeout=15)
     deletion = array.run_cli("volume", "delete", "0001".ljust(63, "v"), check=False)

@@ -195,7 +195,7 @@ TEST_F(HealthTest, StallBeyondTheBudgetLeavesNoneAndNamesTheWaitingVolumesFirst)
 }
 
 TEST_F(HealthTest, SinglePathOfAHostWithoutVolumesIsNoProblem) {
-    status.controllers[0].host_paths = {{.nqn = "granted"}, {.nqn = "unregistered", .has_volumes = false}};
+    status.controllers[0].host_paths = {{.nqn = "granted"}, {.nqn = "unregistered", .may_have_volumes = false}};
     EXPECT_THAT(get_report().single_path_hosts[0], testing::ElementsAre("\"granted\""));
 }
 
