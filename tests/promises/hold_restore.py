@@ -6,7 +6,8 @@ import json
 from export_client import ExportClient
 from payload import decode_payload
 from record_workload import get_targets
-from records import REGION_SIZE, STEPS_FILE, VOLUMES_FILE, Step, get_time, read_records, write_record
+from records import (COMMANDS_FILE, REGION_SIZE, STEPS_FILE, VOLUMES_FILE, Command, Step, get_time, read_records,
+                     write_record)
 from rotations import repeat_command
 
 HOLD_NAME = "promise-check"
@@ -26,6 +27,14 @@ def find_held_snapshots(reads, start_time, end_time):
             & {step.export for step in reads if step.start_time > end_time})
 
 
+def find_deleted_volumes(commands, steps, start_time, end_time):
+    """Returns the names of the volumes that the workload can have left deleted between start_time and end_time."""
+    return {command.arguments[2] for command in commands
+            if command.arguments[:2] == ["volume", "delete"] and command.start_time < end_time
+            and not any(step.kind == "undelete" and step.export == command.arguments[2]
+                        and command.end_time < step.end_time < start_time for step in steps)}
+
+
 async def repeat_read(client, step, volume_id):
     offsets, start_time = sorted({offset - offset % REGION_SIZE for offset, _, _ in step.extents}), get_time()
     replies = await client.read_regions(step.export, offsets, protocols=["nbd"])
@@ -36,12 +45,14 @@ async def repeat_read(client, step, volume_id):
 def record_restored_snapshots(array, record_directory):
     """Appends a read of each restored snapshot to the steps, and a failure for each that the hold must have."""
     volume_ids = {volume["name"]: volume["id"] for volume in json.loads((record_directory / VOLUMES_FILE).read_text())}
-    reads = [step for step in read_records(record_directory / STEPS_FILE, Step)
-             if step.kind == "read" and "@" in step.export]
+    steps = read_records(record_directory / STEPS_FILE, Step)
+    commands = read_records(record_directory / COMMANDS_FILE, Command)
+    reads = [step for step in steps if step.kind == "read" and "@" in step.export]
     last_reads = {step.export: step for step in reads}
     array.restore_hold(HOLD_NAME)
-    for name in {volume["name"] for volume in json.loads(array.run_cli("volume", "list", "--deleted", "--json"))}:
-        array.run_cli("volume", "undelete", name)  # The hold was taken between a clone's deletion and its undeletion.
+    deleted_names = {volume["name"] for volume in json.loads(array.run_cli("volume", "list", "--deleted", "--json"))}
+    for name in deleted_names & find_deleted_volumes(commands, steps, *array.hold_interval):
+        array.run_cli("volume", "undelete", name)
     names = {snapshot["name"] for snapshot in json.loads(array.run_cli("snapshot", "list", "--json"))} & set(last_reads)
     client = ExportClient(*get_targets(json.loads(array.run_cli("status", "--json"))))
     with open(record_directory / STEPS_FILE, "a") as file:

@@ -7,7 +7,8 @@ import pytest
 from contents_check import check_contents
 from cut_check import check_cuts, find_cut_bounds, get_cuts, get_snapshot_operations
 from history_check import HistoryCheck
-from records import SECTOR_SIZE, ZERO_ID, Operation, Step
+from hold_restore import find_deleted_volumes
+from records import SECTOR_SIZE, ZERO_ID, Command, Operation, Step
 
 CUT_START_TIME, CUT_END_TIME = 10, 20
 
@@ -111,3 +112,17 @@ def test_map_must_cover_every_difference(changed_ranges, expected_kinds):
 def test_failed_action_is_reported():
     violations = check_contents([create_step("failure", "_read_exports", "TimeoutError()")])
     assert [violation.kind for violation in violations] == ["failed action"]
+
+
+@pytest.mark.parametrize("hold_interval, expected_names", [
+    ((0, 9), set()),
+    ((0, 11), {"clone"}),
+    ((19, 25), {"clone"}),
+    ((21, 29), set()),
+    ((40, 41), {"clone"}),
+])
+def test_hold_may_have_a_volume_deleted_only_between_its_deletion_and_undeletion(hold_interval, expected_names):
+    commands = [Command(["volume", "delete", "clone", "--force"], time, time + 2, True) for time in (10, 30)]
+    commands.append(Command(["snapshot", "delete", "other@first", "--force"], 1, 2, True))
+    steps = [Step("undelete", "clone", 20, 20, "clone"), Step("undelete", "other", 15, 15, "other")]
+    assert find_deleted_volumes(commands, steps, *hold_interval) == expected_names
