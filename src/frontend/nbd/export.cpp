@@ -88,8 +88,9 @@ bool is_host_exclusive(const HostAccess& access) { return access.host != nullptr
 
 Status check_export(const Catalog& catalog, const Export& target) {
     const HostAccess access = catalog.resolve_host_access(target.host);
-    if (is_secret_removed(access, target.secret_id))
-        return make_error(StatusCode::kFailedPrecondition, "secret {} of its host was removed", target.secret_id);
+    const HostSecretId secret_id = target.secret_id != 0 ? target.secret_id : target.first_secret_id;
+    if (is_secret_removed(access, secret_id))
+        return make_error(StatusCode::kFailedPrecondition, "secret {} of its host was removed", secret_id);
     if (!target.dataset.is_head()) {
         const std::optional<Volume> snapshot = catalog.find_snapshot(target.dataset);
         if (snapshot && is_visible_since(catalog, *snapshot, target.host, target.catalog_version)) return {};

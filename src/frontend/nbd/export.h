@@ -46,7 +46,8 @@ struct Export {
     uint64_t size_bytes = 0;
     uint64_t catalog_version = 0;  // Older catalogs say nothing about this export.
     HostIdentity host;
-    HostSecretId secret_id = 0;  // The one that the client has proved, or else its host's first.
+    HostSecretId secret_id = 0;        // The one that the client has proved.
+    HostSecretId first_secret_id = 0;  // If it has proved none, the oldest one of its host in `catalog_version`.
     std::optional<ClientGeneration> client;
     bool has_structured_replies = false;
     std::vector<MetaContext> contexts;                // Their ids are consecutive from kFirstContextId.

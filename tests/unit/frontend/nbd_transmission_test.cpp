@@ -217,6 +217,22 @@ TEST_F(NbdTransmissionTest, RevocationSendsAFinalReplyAndDiscardsLaterRequests) 
     EXPECT_EQ(array.attachment_counts[volume], 0);
 }
 
+TEST_F(NbdTransmissionTest, ConnectionWithoutASecretEndsOnlyWithARotation) {
+    TestClient& client = open_client();
+    const auto set_secret_ids = [&](const std::vector<HostSecretId>& ids) {
+        publish_catalog_edit([&](Catalog& catalog) {
+            catalog.hosts["host"].secrets.clear();
+            for (const HostSecretId id : ids) catalog.hosts["host"].secrets[id] = {};
+        });
+    };
+    for (const std::vector<HostSecretId>& ids : {std::vector<HostSecretId>{1}, {}, {2}, {2, 3}}) {
+        set_secret_ids(ids);
+        ASSERT_EQ(client.write_data(0, block), Error::kNone);
+    }
+    set_secret_ids({3});
+    EXPECT_TRUE(client.stream.wait_for_close());
+}
+
 TEST_F(NbdTransmissionTest, RevocationClosesAConnectionWithUnsentReadData) {
     TestClient& client = open_client();
     client.stream.set_receive_paused(true);
