@@ -5,8 +5,8 @@
 - **Fix.** Each grant begins anew, and the sessions are those of the newest catalog. An NBD host that had not disconnected is refused until
   `host clear-sessions`.
   From feature version 2, each grant also gets a new NVMe namespace id, after the gap in ids. So does a repetition of a grant from after the
-  restore point.
+  restore point, also of one that was revoked again: a path that is down keeps its device.
 - **Rejected.** Withholding the grants of NVMe hosts would stop the hosts that did restart. Another EUI-64 acts only once Linux has scanned the
   namespace, and it sends its queued writes before that.
-- **Tests.** `RestoredCredentialsTest.SurvivingNbdClient*` and `NoGrantOfAReplacement*`.
+- **Tests.** `RestoredCredentialsTest.SurvivingNbdClient*`, `NoGrantOfAReplacement*` and `GrantThatBeganAndEnded*`.
 - **Limit.** A session that no copy of the catalog has is not refused. Nor is a loopback client, which has no grant.

@@ -162,10 +162,12 @@ Status renew_grants(Catalog& catalog, const Catalog& current) {
         std::ranges::copy_if(sessions, std::back_inserter(catalog.nbd_sessions[key]), has_grant);
     std::erase_if(catalog.nbd_sessions, [](const auto& entry) { return entry.second.empty(); });
     // A grant from after the restore point must also begin anew, if it is repeated.
-    for (const auto& [name, host] : current.hosts) {
-        for (const VolumeId id : host.granted_volumes) {
-            if (Volume* volume = find_volume_entry(catalog, id)) volume->has_revoked_grant = true;
-        }
+    const auto record_revocation = [&catalog](VolumeId id) {
+        if (Volume* volume = find_volume_entry(catalog, id)) volume->has_revoked_grant = true;
+    };
+    for (const auto& [name, host] : current.hosts) std::ranges::for_each(host.granted_volumes, record_revocation);
+    for (const Volume* volume : list_volume_entries(current)) {
+        if (volume->has_revoked_grant) record_revocation(volume->id);
     }
     const std::map<std::string, Host> previous_hosts = catalog.hosts;
     for (auto& [name, host] : catalog.hosts) {

@@ -182,5 +182,13 @@ TEST_F(RestoredCredentialsTest, NoGrantOfAReplacementHasANamespaceIdOfItsSource)
     EXPECT_THAT(catalog.hosts.at("db").namespace_ids, ElementsAre(is_new, is_new));
 }
 
+TEST_F(RestoredCredentialsTest, GrantThatBeganAndEndedAfterTheRestorePointGetsANewNamespaceId) {
+    for (const bool is_granted : {true, false})
+        update_catalog([=](Catalog& catalog) { return set_grants(catalog, "db", {"blank"}, is_granted); });
+    Catalog catalog = restore_hold().catalog;
+    ASSERT_EQ(set_grants(catalog, "db", {"blank"}, /*is_granted=*/true), Status());
+    EXPECT_TRUE(catalog.hosts.at("db").namespace_ids.contains(catalog.find_volume("blank")->id));
+}
+
 }  // namespace
 }  // namespace vdarray
