@@ -4,6 +4,7 @@
 #include "catalog/persistent_reservation_edits.h"
 #include "catalog/snapshot_edits.h"
 #include "catalog/volume_deletion.h"
+#include "controller/data_path/access_cache.h"
 #include "unit/frontend/nvme_fixture.h"
 
 namespace vdarray::nvme {
@@ -112,6 +113,21 @@ TEST_F(NvmeAccessTest, WriteForTheContentsBeforeARollbackIsRefused) {
 TEST_F(NvmeAccessTest, NamespaceIdStaysUntilTheUpgradeIsFinalized) {
     renew_grant(kFirstFeatureVersion);
     EXPECT_EQ(write_block(volume), kSuccess);
+}
+
+TEST_F(NvmeAccessTest, WaitingWritesForAnEarlierGrantAreRefusedBeforeTheUpgradeIsFinalized) {
+    array.is_pausing_requests = true;
+    const Command write_command = make_io_command(IoOpcode::kWrite, volume, 0, kBlockSize);
+    queue.send_command(write_command, block);
+    queue.send_command(write_command);
+    const auto transfer_request = load_object<TransferPdu>(queue.receive_pdu());
+    renew_grant(kFirstFeatureVersion);
+
+    ASSERT_EQ(array.paused_submissions.size(), 1);
+    EXPECT_FALSE(AccessCache().is_request_allowed(array.get_catalog(), array.paused_submissions.front().request));
+    queue.send_data(transfer_request, 0, block);
+    EXPECT_EQ(queue.receive_result().status, kInvalidNamespace);
+    EXPECT_EQ(array.paused_submissions.size(), 1);
 }
 
 TEST_F(NvmeAccessTest, WriteForANewGrantSucceedsOnAWorkerThatLacksIt) {
