@@ -7,6 +7,9 @@
 **Fix.** `authorize_transfer` precedes every request for data. An I/O command needs a visible namespace, in a confirmed catalog if the cached one lacks it.
 Other commands may transfer at most a capsule's size.
 
+That limit was not enough: a second independent model tester filled the budget with 64 KiB Fabrics commands on 128 queues, because each value of
+the namespace field had its own account. Admin and Fabrics commands with data now share one account, which gets about half of a budget at most.
+
 **Cost.** None for a visible namespace. A client with a grant can still hold memory by sending other commands meanwhile.
 
-**Test.** `NvmeIoTest.NoDataIsRequestedForANamespaceThatTheHostDoesNotSee`.
+**Tests.** `NvmeIoTest.NoDataIsRequestedForANamespaceThatTheHostDoesNotSee` and `FabricsCommandsWithoutTheirDataDelayNoLargeWrite`.

@@ -129,6 +129,12 @@ void CommandQueue::on_budget_available() {
     std::erase_if(commands_awaiting_budget_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+// Admin and Fabrics commands need no grant, so those with data share one account, which cannot take a whole budget.
+// Those without data, such as Keep Alive, must not wait behind them.
+VolumeId CommandQueue::get_charged_volume(CommandIndex index) const {
+    return get_command(index).data.length > 0 ? kAllNamespaces : 0;
+}
+
 // An admin command is charged as if its opcode were that of an I/O command.
 BudgetAccount CommandQueue::get_account(CommandIndex index) const {
     return {get_charged_volume(index), static_cast<IoOpcode>(get_command(index).opcode) != IoOpcode::kRead};

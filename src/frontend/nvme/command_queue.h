@@ -34,7 +34,7 @@ protected:
     // Only the command itself has arrived. It may now wait for memory and for its data.
     virtual void on_command_arrival(CommandIndex /*index*/) {}
     // The volume to which the command's memory and traffic count. It must not change after on_command_arrival.
-    virtual VolumeId get_charged_volume(CommandIndex index) const { return get_command(index).namespace_id; }
+    virtual VolumeId get_charged_volume(CommandIndex index) const;
     // The command's data is not in its capsule, so the host can hold its memory by never sending it. Must lead to
     // admit_command, reject_command or close. By default, only a transfer that would fit a capsule is admitted.
     virtual void authorize_transfer(CommandIndex index);

@@ -97,6 +97,7 @@ private:
     }
 
     VolumeId get_charged_volume(CommandIndex index) const override {
+        if (get_command(index).opcode == kFabricsOpcode) return AuthenticatingQueue::get_charged_volume(index);
         return arrivals_[index].volume != 0 ? arrivals_[index].volume : get_command(index).namespace_id;
     }
 

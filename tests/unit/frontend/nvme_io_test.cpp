@@ -195,6 +195,25 @@ TEST_F(NvmeIoTest, NoDataIsRequestedForANamespaceThatTheHostDoesNotSee) {
     EXPECT_EQ(association.admin.execute_command(command).status, CommandStatus::kInvalidField);
 }
 
+TEST_F(NvmeIoTest, FabricsCommandsWithoutTheirDataDelayNoLargeWrite) {
+    Command command = make_fabrics_command(FabricsType::kAuthenticationSend, 0, 0, 0);
+    command.data.length = kMaxInCapsuleSize;
+    for (int queue_index = 0; queue_index < 128; ++queue_index) {
+        Association path = create_association();
+        TestQueue& queue = add_io_queue(path);
+        for (int index = 0; index < 100; ++index) {
+            command.namespace_id += 0x100;  // Only its low byte is the FabricsType.
+            queue.send_command(command);
+        }
+    }
+    simulation.run_for(100ms);
+    TestQueue& queue = add_io_queue(association);
+    const Duration start_time = simulation.get_elapsed_time();
+    queue.send_command(make_write_command(0, kMaxDataSize));
+    EXPECT_EQ(load_object<TransferPdu>(queue.receive_pdu()).length, kMaxDataSize);
+    EXPECT_LT(simulation.get_elapsed_time() - start_time, 100ms);
+}
+
 TEST_F(NvmeIoTest, StalledWritesBlockNeitherReadsNorAnotherVolumeOnTheirQueue) {
     const VolumeId other_volume = add_granted_volume("other", 1);
     TestQueue& queue = add_io_queue(association);
