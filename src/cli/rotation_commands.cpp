@@ -40,8 +40,9 @@ Status wait_until_key_is_replicated(const AdminClient& client) {
     };
     if (wait_until(is_replicated, kActivationTimeout, 50ms)) return {};
     return make_error(StatusCode::kDeadlineExceeded,
-                      "the array uses the new key, but after {} a restore from the replica still needs an earlier one; "
-                      "keep the earlier keys, and repeat this command",
+                      "the array uses the new key, but after {} the replica lags, so a restore from it can need an "
+                      "earlier one; keep the earlier keys until a repetition of this command exits with 3, or until "
+                      "`vdarray status` shows a restore point of the replica from after the key change",
                       format_duration(kActivationTimeout));
 }
 

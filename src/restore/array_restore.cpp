@@ -4,7 +4,6 @@
 
 #include "catalog/catalog_size.h"
 #include "catalog/grant_edits.h"
-#include "catalog/volume_edits.h"
 #include "common/mutation.h"
 #include "controller/control_plane/array_format.h"
 #include "restore/current_catalog.h"
@@ -161,14 +160,10 @@ Status renew_grants(Catalog& catalog, const Catalog& current) {
     for (const auto& [key, sessions] : current.nbd_sessions)
         std::ranges::copy_if(sessions, std::back_inserter(catalog.nbd_sessions[key]), has_grant);
     std::erase_if(catalog.nbd_sessions, [](const auto& entry) { return entry.second.empty(); });
-    // A grant from after the restore point must also begin anew, if it is repeated.
-    const auto record_revocation = [&catalog](VolumeId id) {
-        if (Volume* volume = find_volume_entry(catalog, id)) volume->has_revoked_grant = true;
-    };
-    for (const auto& [name, host] : current.hosts) std::ranges::for_each(host.granted_volumes, record_revocation);
-    for (const Volume* volume : list_volume_entries(current)) {
-        if (volume->has_revoked_grant) record_revocation(volume->id);
-    }
+    // A grant from after the restore point must also begin anew, if it is repeated. `current` can lack it, as after a
+    // purge of its volume.
+    for (auto& [id, volume] : catalog.volumes) volume.has_revoked_grant = true;
+    for (RecoverableVolume& deleted : catalog.recoverable_volumes) deleted.volume.has_revoked_grant = true;
     const std::map<std::string, Host> previous_hosts = catalog.hosts;
     for (auto& [name, host] : catalog.hosts) {
         const std::set<VolumeId> ids(host.granted_volumes.begin(), host.granted_volumes.end());

@@ -1,5 +1,6 @@
 // What was revoked or retired after a restore point stays so, and what is current works.
 #include "catalog/nbd_sessions.h"
+#include "catalog/volume_deletion.h"
 #include "encryption/data_keys.h"
 #include "encryption/key_file.h"
 #include "simulation/backup_fixture.h"
@@ -188,6 +189,20 @@ TEST_F(RestoredCredentialsTest, GrantThatBeganAndEndedAfterTheRestorePointGetsAN
     Catalog catalog = restore_hold().catalog;
     ASSERT_EQ(set_grants(catalog, "db", {"blank"}, /*is_granted=*/true), Status());
     EXPECT_TRUE(catalog.hosts.at("db").namespace_ids.contains(catalog.find_volume("blank")->id));
+}
+
+TEST_F(RestoredCredentialsTest, GrantOfAVolumeThatWasPurgedAfterTheRestorePointBeginsAnew) {
+    update_catalog([](Catalog& catalog) { return set_grants(catalog, "db", {"blank"}, /*is_granted=*/true); });
+    const uint64_t grant_version = array.get_catalog()->version;
+    const VolumeId volume_id = array.get_catalog()->find_volume("blank")->id;
+    update_catalog([=](Catalog& catalog) {
+        purge_volume(catalog, volume_id);
+        return Status();
+    });
+    Catalog catalog = restore_hold().catalog;
+    ASSERT_EQ(set_grants(catalog, "db", {"blank"}, /*is_granted=*/true), Status());
+    EXPECT_TRUE(catalog.hosts.at("db").namespace_ids.contains(volume_id));
+    EXPECT_TRUE(is_session_outdated(catalog, "blank", {"10.1.0.1", "db", volume_id, grant_version}));
 }
 
 }  // namespace
