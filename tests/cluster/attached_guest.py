@@ -21,8 +21,8 @@ def create_granted_volumes(cluster, *names, size="1GiB"):
 class AttachedGuest(LinuxGuest):
     """After connect_paths, /dev/nvmeN is the path to controller N."""
 
-    def __init__(self, image, cluster, host_name=HOST_NAME):
-        super().__init__(image, cluster.scratch_directory / f"{host_name}-console.log")
+    def __init__(self, image, cluster, host_name=HOST_NAME, **options):
+        super().__init__(image, cluster.scratch_directory / f"{host_name}-console.log", **options)
         self._host_name = host_name
         self._cluster = cluster
 

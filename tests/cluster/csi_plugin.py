@@ -39,7 +39,8 @@ def get_endpoints(cluster):
 
 
 class CsiClient:
-    def __init__(self, program, channel):
+    def __init__(self, program, channel, timeout=CALL_TIMEOUT_SECONDS):
+        self._timeout = timeout
         self._messages = load_messages(program)
         self._channel = channel
         services = self._messages.DESCRIPTOR.services_by_name.values()
@@ -49,7 +50,7 @@ class CsiClient:
         method = self._methods[method_name]
         request = getattr(self._messages, method.input_type.name)(**fields)
         send_request = self._channel.unary_unary(f"/{method.containing_service.full_name}/{method_name}")
-        reply = send_request(request.SerializeToString(), timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+        reply = send_request(request.SerializeToString(), timeout=self._timeout, wait_for_ready=True)
         return getattr(self._messages, method.output_type.name).FromString(reply)
 
     def call_twice(self, method_name, **fields):

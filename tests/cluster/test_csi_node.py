@@ -14,6 +14,8 @@ from harness import CONTROLLERS, GIB, MIB
 from linux_guest import get_gateway_address
 
 RELAY_PORT = 7000
+# Only ends a hang. Under emulation on a loaded host, the boot, the plugin's start and a staging can each take minutes.
+GUEST_TIMEOUT_SECONDS = 600
 XFS = FILE_SYSTEM | {"mount": {"fs_type": "xfs", "mount_flags": ["noatime", "noexec"]}}
 
 
@@ -77,7 +79,8 @@ def node(image, program, isolated_network, cluster):
     secret = cluster.run_cli("host", "add-secret", HOST_NAME).stdout
     token = cluster.run_cli("token", "create", "csi-node").stdout.strip()
     endpoints = get_endpoints(cluster).replace("127.0.0.1", get_gateway_address(0))
-    with AttachedGuest(image, cluster) as guest, run_controller_plugin(program, cluster) as controller_plugin:
+    with (AttachedGuest(image, cluster, timeout=GUEST_TIMEOUT_SECONDS) as guest,
+          run_controller_plugin(program, cluster) as controller_plugin):
         guest.run_command(f"echo {HOST_NQN} >/etc/nvme/hostnqn; echo {token} >/tmp/token")
         guest.run_command(f"cat >/etc/nvme/vdarray.secret <<'END'\n{secret}END")
         guest.run_command(f"/extra/bin/vdarray-csi node --listen unix:///tmp/csi.sock --endpoints {endpoints} "
@@ -86,7 +89,7 @@ def node(image, program, isolated_network, cluster):
         guest.run_command(f"socat TCP-LISTEN:{RELAY_PORT},fork UNIX-CONNECT:/tmp/csi.sock >/dev/console 2>&1 &")
         guest.forward_port(RELAY_PORT)
         with grpc.insecure_channel(f"127.0.0.1:{RELAY_PORT}", [("grpc.enable_http_proxy", 0)]) as channel:
-            yield CsiNode(guest, controller_plugin, CsiClient(program, channel))
+            yield CsiNode(guest, controller_plugin, CsiClient(program, channel, GUEST_TIMEOUT_SECONDS))
 
 
 def check_file_system_life_cycle(node, name, capability):
