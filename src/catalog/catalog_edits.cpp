@@ -164,6 +164,11 @@ Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_al
     return {};
 }
 
+void revoke_grants(Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
+    revoke_volumes(catalog, host, [&ids](VolumeId id) { return ids.contains(id); });
+    revoke_ungranted_snapshots(catalog);
+}
+
 Status start_host_removal(Catalog& catalog, const std::string& name) {
     RETURN_IF_ERROR(get_host(catalog, name).status());
     Host& host = catalog.hosts.at(name);
@@ -212,8 +217,7 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
     RETURN_IF_ERROR(resolved_ids.status());
     const std::set<VolumeId>& ids = *resolved_ids;
     if (!is_granted) {
-        revoke_volumes(catalog, host, [&ids](VolumeId id) { return ids.contains(id); });
-        revoke_ungranted_snapshots(catalog);
+        revoke_grants(catalog, host, ids);
         return {};
     }
     RETURN_IF_ERROR(grant_volumes(catalog, host, ids));

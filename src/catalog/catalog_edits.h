@@ -23,6 +23,8 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
 Status set_host_identity(Catalog& catalog, const std::string& name, const std::string& nqn,
                          const std::vector<std::string>& addresses);
 Status set_multi_conn(Catalog& catalog, const std::string& host_name, bool is_allowed);
+// `ids` can be of volumes, recoverable volumes and granted snapshots.
+void revoke_grants(Catalog& catalog, Host& host, const std::set<VolumeId>& ids);
 // Revokes the host's grants. It stays in the catalog while it has an unconfirmed revocation.
 Status start_host_removal(Catalog& catalog, const std::string& name);
 // Follows erase_confirmed_revocations. `expected_host` is as start_host_removal left it.

@@ -265,6 +265,16 @@ private:
         return {};
     }
 
+    // Unlike a listed host, an unlisted one also loses its grants of snapshots and of deleted volumes.
+    void revoke_unmanaged_grants(const std::string& host_name, Host& host) {
+        std::set<VolumeId> ids;
+        for (const VolumeId id : host.granted_volumes) {
+            if (!is_volume_managed(id)) ids.insert(id);
+        }
+        record_grants(ChangeAction::kRevoke, host_name, ids);
+        if (!ids.empty()) revoke_grants(catalog_, host, ids);
+    }
+
     bool is_volume_managed(VolumeId id) const {
         const Volume* volume = catalog_.find_volume(id);
         return volume != nullptr && volume->labels.contains(kManagerLabel);
@@ -317,11 +327,11 @@ private:
             catalog_.schedules.erase(name);
         // Removing a host would revoke its grants of managed volumes, so such a host loses only its other grants.
         std::set<std::string_view> kept_host_names = list_names(state_.hosts);
-        for (const auto& [name, host] : catalog_.hosts) {
+        for (auto& [name, host] : catalog_.hosts) {
             if (state_.hosts.empty() || host.labels.contains(kManagerLabel) ||
                 std::ranges::none_of(host.granted_volumes, [this](VolumeId id) { return is_volume_managed(id); }))
                 continue;
-            if (kept_host_names.insert(name).second) RETURN_IF_ERROR(apply_grants(name, {}));
+            if (kept_host_names.insert(name).second) revoke_unmanaged_grants(name, host);
         }
         for (const std::string& name : plan_deletions("host", catalog_.hosts, kept_host_names))
             RETURN_IF_ERROR(start_host_removal(catalog_, name));

@@ -81,7 +81,10 @@ def test_a_file_is_planned_applied_changed_and_pruned(cluster):
     cluster.run_cli("host", "add", "unlisted", "--address", "192.0.2.7")
     cluster.run_cli("host", "grant", "unlisted", "data")
     cluster.run_cli("host", "add", "node", "--address", "192.0.2.8")
-    cluster.run_cli("host", "grant", "node", "data")
+    cluster.create_volumes("deleted")
+    cluster.run_cli("snapshot", "create", "granted", "data")
+    cluster.run_cli("host", "grant", "node", "data", "data@granted", "deleted")
+    cluster.run_cli("volume", "delete", "deleted")
     for host in ["db-1", "node"]:
         cluster.run_cli("host", "grant", host, "foreign")
     changed = STATE.replace("2GiB", "3GiB").replace('    "log",\n', "").replace("keep = 7", "keep = 2")
@@ -100,8 +103,12 @@ def test_a_file_is_planned_applied_changed_and_pruned(cluster):
     assert {name: host["volumes"] for name, host in get_hosts(cluster).items()} == {
         "db-1": ["data", "foreign"], "node": ["foreign"]}
     events = cluster.run_cli("events").stdout
-    assert "ok: 4 change(s), revoke host node: data, delete host unlisted, delete volume unlisted" in events
+    summary = "revoke host node: data deleted data@granted, delete host unlisted, delete volume unlisted"
+    assert f"ok: 4 change(s), {summary}" in events
     cluster.run_cli("volume", "undelete", "unlisted")
+    cluster.run_cli("volume", "undelete", "deleted")
+    assert get_hosts(cluster)["node"]["volumes"] == ["foreign"]
+    cluster.run_cli("snapshot", "delete", "data@granted")
 
 
 @pytest.mark.parametrize("old_text, new_text, expected_text", [
