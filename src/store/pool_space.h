@@ -86,7 +86,7 @@ struct PoolSpace {
     bool is_bucket_lost = false;           // The probes of most responding drives fail.
     ControllerBacklog controller_backlog;
     std::vector<VolumeId> full_volumes;  // Ascending. A quota or a reservation refuses their writes.
-    uint64_t purge_threshold_bytes = 0;  // The live bytes above which deleted volumes are purged. 0 if none can be.
+    uint64_t purge_threshold_bytes = 0;  // The live bytes that start a purge. 0 if none is possible or running.
     size_t locked_deleted_volume_count = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "store/store.h"
 
 #include "store/compactor.h"
+#include "store/discard_cutoff.h"
 #include "store/flusher.h"
 #include "store/live_set_publisher.h"
 #include "store/space_forecast.h"
@@ -98,6 +99,8 @@ public:
         deleter_.release_dead_segments();
         compactor_.update_redundancy(publisher_.get_redundancy());
         volume_usage_.set_pool_space(space);
+        discard_cutoff_.update_progress(is_full_ && space.purge_threshold_bytes != 0 && replay_.has_all_headers(),
+                                        applied_sequence_, buffer_, manifest_);
         const PoolSpace expected_space = forecast_.predict_space(space, compactor_.get_usage());
         flusher_.set_pool_space(expected_space, /*may_exceed_credit=*/!does_space_need_bucket);
         compactor_.set_released_bytes(volume_usage_.get_released_bytes());
@@ -132,15 +135,16 @@ private:
     // A purge is final, so this errs on the high side, and does not depend on what an earlier owner knew.
     uint64_t estimate_released_bytes(uint64_t live_bytes) const {
         if (!replay_.has_all_headers()) return live_bytes;
+        const bool should_count_discards = !discard_cutoff_.is_reached();
         std::set<FamilyId> dropped_families;
         uint64_t discarded_bytes = 0;
         for (const auto& memtable : buffer_.get_memtables()) {
             dropped_families.insert(memtable->get_dropped_families().begin(), memtable->get_dropped_families().end());
-            discarded_bytes += std::min(live_bytes, memtable->get_discarded_bytes());
+            if (should_count_discards) discarded_bytes += std::min(live_bytes, memtable->get_discarded_bytes());
         }
-        return std::min(
-            live_bytes,
-            discarded_bytes + volume_usage_.estimate_max_released_bytes(dropped_families).value_or(live_bytes));
+        const std::optional<uint64_t> flushed_bytes =
+            volume_usage_.estimate_max_released_bytes(dropped_families, should_count_discards);
+        return std::min(live_bytes, discarded_bytes + flushed_bytes.value_or(live_bytes));
     }
 
     // The publisher learns of a lost write only after a flush and a scan of the map.
@@ -190,6 +194,7 @@ private:
     bool is_full_ = false;
     double space_backpressure_ = 0;
     SpaceForecast forecast_;
+    DiscardCutoff discard_cutoff_;
     JobRunner jobs_;
     WriteBuffer buffer_;
     LogReplay replay_;

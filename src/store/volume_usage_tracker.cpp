@@ -98,8 +98,8 @@ uint64_t VolumeUsageTracker::get_released_bytes() const {
     return total > 0 && is_base_run_adopted() ? total : 0;
 }
 
-std::optional<uint64_t> VolumeUsageTracker::estimate_max_released_bytes(
-    const std::set<FamilyId>& unflushed_drops) const {
+std::optional<uint64_t> VolumeUsageTracker::estimate_max_released_bytes(const std::set<FamilyId>& unflushed_drops,
+                                                                        bool should_count_discards) const {
     if (!manifest_.is_loaded() || !is_base_run_adopted()) return std::nullopt;
     const RunList& runs = *manifest_.get_runs();
     std::map<FamilyId, uint64_t> discarded_sizes;
@@ -108,7 +108,7 @@ std::optional<uint64_t> VolumeUsageTracker::estimate_max_released_bytes(
         if (run == runs.back() || !run->is_upper()) continue;
         for (const VolumeUsage& usage : run->footer.volumes) {
             if (usage.is_dropped) dropped_families.insert(usage.get_family());
-            if (usage.tombstone_block_count > 0)
+            if (should_count_discards && usage.tombstone_block_count > 0)
                 discarded_sizes[usage.get_family()] += usage.tombstone_block_count * kBlockSize;
         }
     }

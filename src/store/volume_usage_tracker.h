@@ -22,7 +22,8 @@ public:
     uint64_t get_released_bytes() const;
     // Adds all that flushed discards and drops, `unflushed_drops` and unscanned removals can free. Gives nullopt until
     // the base run is loaded.
-    std::optional<uint64_t> estimate_max_released_bytes(const std::set<FamilyId>& unflushed_drops) const;
+    std::optional<uint64_t> estimate_max_released_bytes(const std::set<FamilyId>& unflushed_drops,
+                                                        bool should_count_discards) const;
     void set_pool_space(const PoolSpace& pool);
 
 private:

@@ -39,6 +39,9 @@ public:
     Task<> fetch_missing_records(FetchedRecords& fetched);
 
     const MemtableQueue& get_memtables() const { return memtables_; }
+    bool is_flushed(Sequence sequence) const {
+        return memtables_.empty() || memtables_.front()->get_first_sequence() > sequence;
+    }
     // The memtable that takes new records, or null. All others are frozen.
     const Memtable* get_active_memtable() const { return active_; }
     // The oldest memtable whose flush has not started, or null.
@@ -94,9 +97,6 @@ private:
     void add_evicted_memtable(Memtable& memtable);
     Task<> load_memtable(Memtable& memtable, size_t round, Duration delay);
     Task<> fetch_records(std::vector<Sequence> sequences, FetchedRecords& fetched);
-    bool is_flushed(Sequence sequence) const {
-        return memtables_.empty() || memtables_.front()->get_first_sequence() > sequence;
-    }
     Task<> wait_until_flushed(Sequence sequence);
 
     StoreLog& log_;

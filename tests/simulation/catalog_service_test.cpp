@@ -170,6 +170,41 @@ TEST(DeletionServiceTest, DiscardPassesAWriteThatWaitsForAPurge) {
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }
 
+// With `is_purged`, the write waits for the end of that purge. Otherwise it waits for an early one.
+void check_discards_keep_no_write_waiting(Script& script, bool is_purged) {
+    set_data_capacity(script, 2 * kMiB);
+    const VolumeId id = create_volume(script, "deleted");
+    create_volume(script, "full");
+    const std::unique_ptr<BlockClient> client = connect_client(script, "full");
+    for (uint64_t offset = 0; try_write_random_data(script, *client, offset); offset += kMaxRecordPayload)
+        script.wait_for(1s);
+    RunContext& context = script.context;
+    const auto discard_unwritten_range = [&](int count) {
+        for (; count > 0; --count, script.wait_for(10ms))
+            ASSERT_TRUE(
+                context.try_run_task(execute_request(*client, {BlockOperation::kZero, 32 * kMiB, 8 * kMiB}), 5s));
+    };
+    discard_unwritten_range(50);
+    update_catalog(script, [=](Catalog& catalog) {
+        delete_volume(catalog, id, /*time_ms=*/0);
+        if (is_purged) purge_volume(catalog, id);
+        return Status();
+    });
+    discard_unwritten_range(1500);
+    EXPECT_FALSE(script.scenario.array.get_catalog()->can_reclaim_space());
+    set_data_capacity(script, 64 * kMiB);
+}
+
+TEST(DeletionServiceTest, ContinuousDiscardsPostponeNoEarlyPurgeForEver) {
+    const auto steps = [](Script& script) { check_discards_keep_no_write_waiting(script, /*is_purged=*/false); };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+TEST(DeletionServiceTest, ContinuousDiscardsDoNotProlongTheWaitAfterAPurge) {
+    const auto steps = [](Script& script) { check_discards_keep_no_write_waiting(script, /*is_purged=*/true); };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
 TEST(DeletionServiceTest, StalledShardDelaysNoPurgeOfAnotherShard) {
     const auto steps = [](Script& script) {
         std::map<size_t, VolumeId> ids;  // By drive group.

@@ -219,7 +219,7 @@ void StatusCollector::distribute_pool_space() const {
     if (catalog_) {
         pool.locked_deleted_volume_count =
             list_locked_deleted_volumes(*catalog_, runtime_.executor.get_unix_time_ms()).size();
-        if (catalog_->recoverable_volumes.size() > pool.locked_deleted_volume_count)
+        if (catalog_->can_reclaim_space(pool.locked_deleted_volume_count))
             pool.purge_threshold_bytes = get_purge_threshold_bytes(pool);
     }
     std::vector<double> write_buffer_fills;
