@@ -9,4 +9,4 @@
 - **Rejected.** A larger pool keeps idle threads on every node, and only raises the number of clients needed.
 - **Remaining.** A flood of over 64 new connections per second can still fill the listen queue.
 - **Test.** `test_slow_clients_without_a_token_do_not_block_a_request_with_one`.
-- **Cost.** One thread creation per admin request. An idle node has 8 threads fewer.
+- **Cost.** One thread creation per admin request. Handlers need [threads of their own](admin-bursts-kept-memory.md).

@@ -9,7 +9,7 @@
 
 namespace vdarray {
 
-// A first-in, first-out semaphore for std::lock_guard and std::unique_lock.
+// A first-in, first-out semaphore for std::unique_lock.
 class RequestSlots {
 public:
     static constexpr uint64_t kSlotCount = 8;

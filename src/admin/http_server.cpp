@@ -6,6 +6,7 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
+#include "admin/connection_limits.h"
 #include "common/error_code.h"
 #include "common/files.h"
 
@@ -277,8 +278,10 @@ void HttpServer::serve_change(const httplib::Request& request, const Route& rout
 void HttpServer::add_route(HttpMethod method, const Route& route) {
     const std::string pattern = absl::StrReplaceAll(route.path, {{"{name}", "([^/]{1,256})"}});
     const httplib::Server::Handler serve = [this, method, route](const auto& request, auto& response) {
-        if (method != HttpMethod::kGet) return serve_change(request, route, response);
-        set_result(response, catch_json_errors([&] { return route.handler(parse_target(request)); }));
+        authenticated_pool_->run_handler([&] {
+            if (method != HttpMethod::kGet) return serve_change(request, route, response);
+            set_result(response, catch_json_errors([&] { return route.handler(parse_target(request)); }));
+        });
     };
     if (method == HttpMethod::kGet) server_->Get(pattern, serve);
     if (method == HttpMethod::kPost) server_->Post(pattern, serve);
@@ -312,14 +315,16 @@ void HttpServer::add_public_document(const std::string& path, const std::string&
                      if (find_user_ && absl::IsUnauthenticated(status) && !get_bearer_token(request).empty()) {
                          return set_result(response, record_refusal(request, parse_target(request), status));
                      }
-                     std::unique_lock anonymous_slot(anonymous_slots_, std::defer_lock);
-                     status.ok() ? acquire_request_slot().IgnoreError() : anonymous_slot.lock();
-                     response.set_content(make_content(status.ok()), content_type);
+                     if (status.ok()) acquire_request_slot().IgnoreError();
+                     HandlerPool& pool = status.ok() ? *authenticated_pool_ : *anonymous_pool_;
+                     pool.run_handler([&] { response.set_content(make_content(status.ok()), content_type); });
                  });
 }
 
 Status HttpServer::run() {
     set_default_stack_size();
+    authenticated_pool_ = std::make_unique<HandlerPool>(RequestSlots::kSlotCount);
+    anonymous_pool_ = std::make_unique<HandlerPool>(RequestSlots::kSlotCount);
     server_->listen_after_bind();
     return make_system_error(errno, "the admin port stopped accepting connections");
 }

@@ -5,7 +5,7 @@
 
 #include "admin/api_request.h"
 #include "admin/audit_log.h"
-#include "admin/connection_limits.h"
+#include "admin/handler_pool.h"
 #include "admin/http_transport.h"
 #include "admin/precondition.h"
 #include "admin/roles.h"
@@ -79,7 +79,9 @@ private:
     UserFinder find_user_;
     std::shared_ptr<AuditLog> audit_log_ = make_local_audit_log();
     std::vector<std::string> public_paths_;
-    RequestSlots anonymous_slots_;  // For making a public document, and not for sending it.
+    // run() starts both. Requests without a token have their own, so that they delay no other request.
+    std::unique_ptr<HandlerPool> authenticated_pool_;
+    std::unique_ptr<HandlerPool> anonymous_pool_;
 };
 
 }  // namespace vdarray

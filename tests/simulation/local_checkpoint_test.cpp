@@ -146,6 +146,26 @@ TEST_P(LocalCheckpointTest, LossOfThreeDisksReplaysTheLogWithoutTheBucket) {
     });
 }
 
+// Expected failure: see journal/lost-backlog-with-four-members.md.
+TEST_P(LocalCheckpointTest, ExpectedFailureLostBacklogWithFourMembersReplaysTheLog) {
+    const auto steps = [](Script& script) {
+        const Script::FaultId partition = script.partition(0, {2, 3});
+        build_local_checkpoint(script);
+        script.restart_drives({0, 1}, LogDamage::kBlank);
+        script.crash_controller(0);
+        script.injector.heal(partition);
+        script.wait_for(5s);
+        script.restart_drives({2});
+        script.wait_for(2s);
+        for (SimulatedDrive& drive : script.scenario.array.drives) drive.directory.files.clear();
+        expect_upload(script);
+    };
+    const RunOptions options =
+        make_run_options({.steps = steps, .drive_group_count = GetParam() / kDriveGroupSize, .flush_age = 100ms});
+    const std::string violation = run_seed(1, apply_width(options)).violation.value_or("passed");
+    EXPECT_TRUE(violation.starts_with("recovery: drive 0 is not readmitted")) << violation;
+}
+
 TEST_P(LocalCheckpointTest, SilentDamageBeyondParityReplaysTheLog) {
     run_steps([](Script& script) {
         build_local_checkpoint(script);
