@@ -208,6 +208,7 @@ def test_documented_set_up_gets_both_paths_after_a_boot_without_one_controller(c
     create_granted_volumes(cluster, "data")
     cluster.kill_nodes("controller-1")
     manual = (REPOSITORY / "docs/installation.md").read_text().replace("\\\n", " ")
+    manual = manual.replace("$$", "$")  # As systemd does.
     command = re.search(r"^ExecStart=(.*)", manual, re.MULTILINE).group(1).replace(":payments", ":vdarray")
     guest.run_command(f"echo {HOST_NQN} >/etc/nvme/hostnqn")
     for index in (0, 1):
