@@ -1,7 +1,9 @@
 """File systems and mounts, through util-linux and each file system's programs."""
 
 import dataclasses
+import errno
 import json
+import os
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -51,6 +53,17 @@ def format_device(device_path: Path, file_system_type: str) -> None:
     run_program(f"mkfs.{file_system_type}", "-q", *options, device_path)
 
 
+def is_device_claimed(device_path: Path) -> bool:
+    """Returns whether the device has an exclusive holder, such as a mount in any mount namespace."""
+    try:
+        os.close(os.open(device_path, os.O_RDONLY | os.O_EXCL))
+    except OSError as error:
+        if error.errno != errno.EBUSY:
+            raise
+        return True
+    return False
+
+
 def repair_unjournaled_ext4(device_path: Path) -> None:
     """After a node's loss, such a file system can list the blocks of synced files as free."""
     lines = run_program("dumpe2fs", "-h", device_path).splitlines()
@@ -60,7 +73,8 @@ def repair_unjournaled_ext4(device_path: Path) -> None:
 
 
 def mount_device(device_path: Path, target_path: Path, file_system_type: str, options: Sequence[str]) -> None:
-    if file_system_type == "ext4" and "ro" not in options:
+    # e2fsck refuses a file system that is still mounted elsewhere, which needs no repair.
+    if file_system_type == "ext4" and "ro" not in options and not is_device_claimed(device_path):
         repair_unjournaled_ext4(device_path)
     # A clone has the UUID of its source, which XFS would refuse on the same node.
     default_option = "nouuid" if file_system_type == "xfs" else "defaults"
@@ -83,8 +97,12 @@ def grow_file_system(device_path: Path, mount_path: Path, file_system_type: str)
         run_program("resize2fs", device_path)
 
 
+def sync_mount(path: Path) -> None:
+    """Writes the file system at `path`, which umount does not while another mount namespace has it."""
+    if find_mount(path):
+        run_program("sync", "--file-system", path, allowed_status=1)  # 1: the device is revoked.
+
+
 def unmount_path(path: Path) -> None:
     while find_mount(path):
-        # umount writes nothing while another mount namespace has the file system. A revoked device gives status 1.
-        run_program("sync", "--file-system", path, allowed_status=1)
         run_program("umount", path)

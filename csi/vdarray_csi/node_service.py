@@ -83,6 +83,7 @@ class NodeService:
 
     def NodeUnstageVolume(self, request: messages.VolumePath) -> messages.Empty:
         require_fields(volume_id=request.volume_id, staging_target_path=request.path)
+        file_systems.sync_mount(Path(request.path))
         file_systems.unmount_path(Path(request.path))
         device_mapper.remove_mappings(request.volume_id)
         return messages.Empty()

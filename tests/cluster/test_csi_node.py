@@ -213,12 +213,15 @@ def detach_volume(node, volume_id):
     node.guest.run_command(f"while grep -qs {volume_id} /sys/block/*/wwid; do sleep 0.1; done")
 
 
-def test_unstaging_writes_the_files_of_a_file_system_that_stays_mounted(node):
+def test_unstaging_writes_the_files_of_a_file_system_that_stays_mounted(node, cluster):
     volume_id = node.controller_plugin.create_volume("data")
     node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
     node.guest.run_command("mkdir /tmp/copy && mount --bind /tmp/target /tmp/copy && echo payment >/tmp/target/file")
-    for method_name, path in [("NodeUnpublishVolume", "/tmp/target"), ("NodeUnstageVolume", f"/mnt/{volume_id}")]:
-        node.plugin.call_method(method_name, volume_id=volume_id, path=path)
+    cluster.pause_nodes(*CONTROLLERS)  # Only unstaging needs the array.
+    node.plugin.call_method("NodeUnpublishVolume", volume_id=volume_id, path="/tmp/target")
+    cluster.resume_nodes(*CONTROLLERS)
+    node.plugin.call_method("NodeUnstageVolume", volume_id=volume_id, path=f"/mnt/{volume_id}")
+    cluster.wait_until_healthy()
     detach_volume(node, volume_id)
     node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
     node.guest.run_command("grep payment /tmp/target/file")
@@ -233,4 +236,10 @@ def test_ext4_without_a_journal_is_repaired_after_the_loss_of_its_node(node, clu
     node.unstage_volume(volume_id, "/tmp/target")
     node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
     node.guest.run_command("yes other | head -c 8000000 >>/tmp/target/log; sync; echo 3 >/proc/sys/vm/drop_caches")
+    node.guest.run_command("cmp /tmp/expected /tmp/target/ledger")
+
+    # A file system that stays mounted is not clean either, and e2fsck refuses it.
+    node.guest.run_command("mkdir /tmp/copy && mount --bind /tmp/target /tmp/copy")
+    node.unstage_volume(volume_id, "/tmp/target")
+    node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
     node.guest.run_command("cmp /tmp/expected /tmp/target/ledger")
