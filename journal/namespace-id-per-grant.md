@@ -26,4 +26,4 @@ bytes of the catalog and one of the 33 million volume ids.
 `tests/reproductions/clients/write_after_new_grant_is_refused.py`, both of which were expected failures.
 
 **By hand, on Linux 6.1 and 6.12** with one controller killed: the queued write failed and the other host's data stayed. The new device had both paths 3.2 and 3.4 s after
-the controller's return. With the controller still down, the plugin staged it in 0.9 and 0.7 s. No committed test has the plugin delete a path.
+the controller's return. With the controller still down, the plugin staged it in 0.9 and 0.7 s. `test_csi_paths.py` checks which path the plugin deletes.

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import errno
 import logging
+import os
 import re
 import socket
 import threading
@@ -89,7 +90,8 @@ def write_connect_options(options: dict[str, str]) -> None:
     """Connects a path unless it exists. Unlike `nvme connect`, this does not show secrets to other processes."""
     try:
         with FABRICS_DEVICE.open("r+b", buffering=0) as fabrics_device:
-            fabrics_device.write(",".join(f"{name}={value}" for name, value in options.items()).encode())
+            # A timeout gives EAGAIN, for which the file's own `write` raises no exception.
+            os.write(fabrics_device.fileno(), ",".join(f"{name}={value}" for name, value in options.items()).encode())
     except OSError as error:
         if error.errno != errno.EALREADY:
             raise
@@ -118,7 +120,7 @@ class NvmeHost:
             with self._lock:
                 if address not in self._pending_paths:
                     threading.Thread(target=self._connect_path, args=[address], daemon=True).start()
-                self._pending_paths[address] = path
+                self._pending_paths[address] = path.copy()  # Its identity tells this request from earlier ones.
 
     def remove_earlier_device(self, wwid: str, namespace_id: int, paths: list[dict[str, str]]) -> None:
         """Returns once the volume has no device from before the grant of `namespace_id`. Later grants have higher ids.
@@ -175,7 +177,13 @@ class NvmeHost:
                 path = self._pending_paths[address]
             try:
                 self._request_connection(path)
-                break
+                with self._lock:
+                    # A later request can follow the deletion of the path that this attempt has found.
+                    if self._pending_paths[address] is not path:
+                        continue
+                    del self._pending_paths[address]
+                    self._connect_errors.pop(address, None)
+                    return
             except (OSError, CsiError, UnicodeError) as error:
                 message = str(error)
                 if "dhchap_secret" in path and not self._secret_path.exists():
@@ -185,6 +193,3 @@ class NvmeHost:
                         LOGGER.warning("cannot connect to %s, retrying: %s", address, message)
                     self._connect_errors[address] = message
             time.sleep(CONNECT_RETRY_INTERVAL_SECONDS)
-        with self._lock:
-            del self._pending_paths[address]
-            self._connect_errors.pop(address, None)
