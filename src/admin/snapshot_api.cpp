@@ -296,7 +296,7 @@ Result<Json> lock_named_snapshot(BlockingController& controller, const ApiReques
         const Catalog previous = catalog;
         RETURN_IF_ERROR(lock_snapshot(catalog, members->front().generation, time_ms, *lock_seconds));
         return check_keeps_reservations(catalog, previous, "a deleted volume of snapshot " + name,
-                                        make_pool_space(*status.config, status).capacity_bytes,
+                                        make_pool_space(*status.config, status).capacity_bytes, time_ms,
                                         std::bind_front(get_used_bytes, std::cref(status)));
     };
     RETURN_IF_ERROR(change_catalog(controller, request, update, make_snapshot_scope(request.name)).status());

@@ -55,10 +55,11 @@ Result<SpaceLimitChanges> read_space_limits(const Json& body) {
 CatalogUpdate add_reservation_check(BlockingController& controller, const SpaceLimitChanges& changes,
                                     CatalogUpdate update) {
     if (!changes.reserved_bytes) return update;
-    return [status = controller.get_view().status, update = std::move(update)](Catalog& catalog) {
+    return [status = controller.get_view().status, time_ms = controller.get_unix_time_ms(),
+            update = std::move(update)](Catalog& catalog) {
         const Catalog previous = catalog;
         RETURN_IF_ERROR(update(catalog));
-        return check_reservations(catalog, previous, make_pool_space(*status.config, status).capacity_bytes,
+        return check_reservations(catalog, previous, make_pool_space(*status.config, status).capacity_bytes, time_ms,
                                   std::bind_front(get_used_bytes, std::cref(status)));
     };
 }

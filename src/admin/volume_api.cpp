@@ -287,15 +287,16 @@ public:
         RETURN_IF_ERROR(read_unsigned_field(request.body, "id", id));
         const auto released_bytes = std::make_shared<uint64_t>();
         const auto update = [name = request.name, id, new_name, released_bytes,
+                             time_ms = controller_.get_unix_time_ms(),
                              status = controller_.get_view().status](Catalog& catalog) {
             RETURN_IF_ERROR(check_undeletion_is_new(catalog, name, id, new_name));
             const Catalog previous = catalog;
             RETURN_IF_ERROR(vdarray::undelete_volume(catalog, name, id, new_name));
             const uint64_t capacity_bytes = make_pool_space(*status.config, status).capacity_bytes;
             const auto get_bytes = std::bind_front(get_used_bytes, std::cref(status));
-            *released_bytes =
-                release_excess_reservation(catalog, catalog.find_volume(new_name)->id, capacity_bytes, get_bytes);
-            return check_keeps_reservations(catalog, previous, "volume " + name, capacity_bytes, get_bytes);
+            *released_bytes = release_excess_reservation(catalog, catalog.find_volume(new_name)->id, capacity_bytes,
+                                                         time_ms, get_bytes);
+            return check_keeps_reservations(catalog, previous, "volume " + name, capacity_bytes, time_ms, get_bytes);
         };
         Result<Json> volume =
             update_and_describe_volume(request, new_name, make_resource_scope({request.name, new_name}), update);

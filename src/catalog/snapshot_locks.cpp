@@ -1,6 +1,6 @@
 #include "catalog/snapshot_locks.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "catalog/snapshot_edits.h"
 #include "common/unix_time.h"
@@ -59,20 +59,17 @@ Status check_is_unlocked(const Catalog& catalog, const Volume& volume, uint64_t 
     return {};
 }
 
-std::set<VolumeId> list_locked_deleted_volumes(const Catalog& catalog, std::optional<uint64_t> time_ms) {
+std::set<VolumeId> list_locked_deleted_volumes(const Catalog& catalog, uint64_t time_ms) {
     std::set<VolumeId> ids;
     if (catalog.recoverable_volumes.empty()) return ids;
-    absl::flat_hash_map<VolumeId, uint64_t> deletion_times_ms;  // Stays empty without locks.
+    absl::flat_hash_set<VolumeId> deleted_ids;  // Stays empty without locks.
     for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
-        if (!is_locked(snapshot, time_ms.value_or(0))) continue;
-        if (deletion_times_ms.empty()) {
-            for (const RecoverableVolume& deleted : catalog.recoverable_volumes)
-                deletion_times_ms[deleted.volume.id] = deleted.deletion_time_ms;
+        if (!is_locked(snapshot, time_ms)) continue;
+        if (deleted_ids.empty()) {
+            for (const RecoverableVolume& deleted : catalog.recoverable_volumes) deleted_ids.insert(deleted.volume.id);
         }
         for (const SnapshotMember& member : snapshot.members) {
-            const auto deletion = deletion_times_ms.find(member.volume);
-            if (deletion != deletion_times_ms.end() && is_locked(snapshot, time_ms.value_or(deletion->second)))
-                ids.insert(member.volume);
+            if (deleted_ids.contains(member.volume)) ids.insert(member.volume);
         }
     }
     return ids;

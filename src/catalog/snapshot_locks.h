@@ -14,9 +14,8 @@ constexpr uint64_t kMaxLockSeconds = 366 * 24h / 1s;
 Status lock_snapshot(Catalog& catalog, Generation generation, uint64_t time_ms, uint64_t lock_seconds);
 // Fails if `volume` is a locked snapshot, or a volume that has one.
 Status check_is_unlocked(const Catalog& catalog, const Volume& volume, uint64_t time_ms);
-// Returns the ids of the recoverable volumes that have a locked snapshot at `time_ms`, or without it, at
-// any time after their deletion.
-std::set<VolumeId> list_locked_deleted_volumes(const Catalog& catalog, std::optional<uint64_t> time_ms);
+// Returns the ids of the recoverable volumes that have a locked snapshot at `time_ms`.
+std::set<VolumeId> list_locked_deleted_volumes(const Catalog& catalog, uint64_t time_ms);
 // Deletes all of `names`, or none if one is locked. `names` is one SNAPSHOT, or any number of VOLUME@SNAPSHOT.
 Status delete_unlocked_snapshots(Catalog& catalog, const std::vector<std::string>& names, uint64_t time_ms);
 

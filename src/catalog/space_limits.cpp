@@ -16,8 +16,8 @@ namespace {
 constexpr double kReservableFraction = 0.8;
 
 // No purge frees these bytes for a reservation.
-uint64_t compute_locked_deleted_bytes(const Catalog& catalog, UsedBytesGetter get_used_bytes) {
-    const std::set<VolumeId> locked_ids = list_locked_deleted_volumes(catalog, /*time_ms=*/std::nullopt);
+uint64_t compute_locked_deleted_bytes(const Catalog& catalog, uint64_t time_ms, UsedBytesGetter get_used_bytes) {
+    const std::set<VolumeId> locked_ids = list_locked_deleted_volumes(catalog, time_ms);
     uint64_t total_bytes = 0;
     for (const RecoverableVolume& deleted : catalog.recoverable_volumes)
         total_bytes += locked_ids.contains(deleted.volume.id) ? get_used_bytes(deleted.volume) : 0;
@@ -25,7 +25,7 @@ uint64_t compute_locked_deleted_bytes(const Catalog& catalog, UsedBytesGetter ge
 }
 
 // Sums the larger of the used and the reserved space. The reservation of a volume group includes those of its members.
-double compute_committed_bytes(const Catalog& catalog, UsedBytesGetter get_used_bytes) {
+double compute_committed_bytes(const Catalog& catalog, uint64_t time_ms, UsedBytesGetter get_used_bytes) {
     std::map<std::string_view, double> volume_group_sizes;
     for (const auto& [id, volume] : catalog.volumes) {
         if (volume.is_deleting) continue;
@@ -33,7 +33,7 @@ double compute_committed_bytes(const Catalog& catalog, UsedBytesGetter get_used_
     }
     for (const auto& [name, limits] : catalog.volume_group_space_limits)
         volume_group_sizes[name] = std::max<double>(volume_group_sizes[name], limits.reserved_bytes);
-    double total_bytes = compute_locked_deleted_bytes(catalog, get_used_bytes);
+    double total_bytes = compute_locked_deleted_bytes(catalog, time_ms, get_used_bytes);
     for (const auto& [name, size] : volume_group_sizes) total_bytes += size;
     return total_bytes;
 }
@@ -67,12 +67,13 @@ std::map<std::string, VolumeGroupSpace> summarize_volume_groups(const Catalog& c
     return volume_groups;
 }
 
-FullVolumes find_full_volumes(const Catalog& catalog, uint64_t capacity_bytes, UsedBytesGetter get_used_bytes) {
+FullVolumes find_full_volumes(const Catalog& catalog, uint64_t capacity_bytes, uint64_t time_ms,
+                              UsedBytesGetter get_used_bytes) {
     if (!has_space_limits(catalog)) return {};
-    uint64_t total_used_bytes = compute_locked_deleted_bytes(catalog, get_used_bytes);
+    uint64_t total_used_bytes = compute_locked_deleted_bytes(catalog, time_ms, get_used_bytes);
     for (const auto& [id, volume] : catalog.volumes)
         total_used_bytes += volume.is_deleting ? 0 : get_used_bytes(volume);
-    const double committed_bytes = compute_committed_bytes(catalog, get_used_bytes);
+    const double committed_bytes = compute_committed_bytes(catalog, time_ms, get_used_bytes);
     const bool is_remainder_reserved = capacity_bytes > 0 && committed_bytes > total_used_bytes &&
                                        committed_bytes >= kReservableFraction * capacity_bytes;
     std::map<std::string, VolumeGroupSpace> volume_groups = summarize_volume_groups(catalog, get_used_bytes);
@@ -115,30 +116,30 @@ Status change_volume_group(Catalog& catalog, const std::string& name, const Spac
     return is_new ? check_provisioned_size(catalog) : Status();
 }
 
-Status check_reservations(const Catalog& catalog, const Catalog& previous, uint64_t capacity_bytes,
+Status check_reservations(const Catalog& catalog, const Catalog& previous, uint64_t capacity_bytes, uint64_t time_ms,
                           UsedBytesGetter get_used_bytes) {
-    const double previous_bytes = compute_committed_bytes(previous, get_used_bytes);
+    const double previous_bytes = compute_committed_bytes(previous, time_ms, get_used_bytes);
     const double free_bytes = std::max(0.0, kReservableFraction * capacity_bytes - previous_bytes);
-    if (compute_committed_bytes(catalog, get_used_bytes) <= previous_bytes + free_bytes) return {};
+    if (compute_committed_bytes(catalog, time_ms, get_used_bytes) <= previous_bytes + free_bytes) return {};
     return make_error(StatusCode::kResourceExhausted,
                       "only {} more can be reserved; lower --reserve, free space, or add drives",
                       format_size(static_cast<uint64_t>(free_bytes) / kMiB * kMiB));
 }
 
-uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capacity_bytes,
+uint64_t release_excess_reservation(Catalog& catalog, VolumeId id, uint64_t capacity_bytes, uint64_t time_ms,
                                     UsedBytesGetter get_used_bytes) {
     uint64_t& reserved_bytes = catalog.volumes.at(id).space_limits.reserved_bytes;
     if (reserved_bytes == 0) return 0;
     Catalog unreserved = catalog;
     unreserved.volumes.at(id).space_limits.reserved_bytes = 0;
-    if (check_reservations(catalog, unreserved, capacity_bytes, get_used_bytes).ok()) return 0;
+    if (check_reservations(catalog, unreserved, capacity_bytes, time_ms, get_used_bytes).ok()) return 0;
     return std::exchange(reserved_bytes, 0);
 }
 
 Status check_keeps_reservations(const Catalog& catalog, const Catalog& previous, const std::string& subject,
-                                uint64_t capacity_bytes, UsedBytesGetter get_used_bytes) {
+                                uint64_t capacity_bytes, uint64_t time_ms, UsedBytesGetter get_used_bytes) {
     constexpr size_t kMaxNameCount = 8;
-    if (check_reservations(catalog, previous, capacity_bytes, get_used_bytes).ok()) return {};
+    if (check_reservations(catalog, previous, capacity_bytes, time_ms, get_used_bytes).ok()) return {};
     std::vector<std::string> holders;
     for (const auto& [id, volume] : previous.volumes) {
         if (!volume.is_deleting && volume.space_limits.reserved_bytes > get_used_bytes(volume))
@@ -148,7 +149,8 @@ Status check_keeps_reservations(const Catalog& catalog, const Catalog& previous,
         if (space.limits.reserved_bytes > space.used_bytes) holders.push_back("volume group " + volume_group);
     }
     if (holders.empty()) return {};
-    const double excess_bytes = compute_committed_bytes(catalog, get_used_bytes) - kReservableFraction * capacity_bytes;
+    const double excess_bytes =
+        compute_committed_bytes(catalog, time_ms, get_used_bytes) - kReservableFraction * capacity_bytes;
     return make_error(StatusCode::kResourceExhausted,
                       "{} needs space that is reserved for {}{}; free {}, or lower the reservations by that "
                       "much with `vdarray volume limit --reserve`, and repeat the command",

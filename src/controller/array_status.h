@@ -158,6 +158,7 @@ struct ArrayStatus {
     std::shared_ptr<const Catalog> catalog;   // Null until it has been read.
     std::vector<ArrayId> running_source_ids;  // With the same host-visible identifiers as this array.
     bool has_unknown_attachments = false;     // The other controller is silent, and may still have clients.
+    uint64_t unix_time_ms = 0;                // At which the controller assembled this status.
 };
 
 }  // namespace vdarray

@@ -26,9 +26,9 @@ void check_space_limits(HealthAssessment& assessment) {
     const Catalog& catalog = *assessment.status.catalog;
     const uint64_t capacity_bytes = make_pool_space(assessment.config, assessment.status).capacity_bytes;
     const auto find_volumes = [&](double fraction) {
-        return find_full_volumes(catalog, capacity_bytes, [&](const Volume& volume) -> uint64_t {
-            return get_used_bytes(assessment.status, volume) / fraction;
-        });
+        return find_full_volumes(
+            catalog, capacity_bytes, assessment.status.unix_time_ms,
+            [&](const Volume& volume) -> uint64_t { return get_used_bytes(assessment.status, volume) / fraction; });
     };
     const auto add_warning = [&](const std::vector<VolumeId>& ids, const char* description, const char* action) {
         std::vector<std::string> names(ids.size());

@@ -278,6 +278,7 @@ Task<ArrayStatus> ControlService::get_status() {
             peer->is_active && coordinator_.get_view() == Epoch{} ? ControllerState::kUp : ControllerState::kStandby;
     }
     status.catalog = components_.catalog.get_snapshot();
+    status.unix_time_ms = runtime_.executor.get_unix_time_ms();
     status.running_source_ids = running_source_ids_;
     status.spares = components_.registry.get_spares().list_spares();
     status.remaining_maintenance_duration = components_.registry.get_spares().get_remaining_maintenance_duration();

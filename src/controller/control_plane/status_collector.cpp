@@ -204,9 +204,10 @@ bool StatusCollector::has_usage_of_all_shards() const {
 
 std::vector<VolumeId> StatusCollector::list_full_volumes(uint64_t capacity_bytes) const {
     if (!catalog_) return {};
-    const FullVolumes full_volumes = find_full_volumes(*catalog_, capacity_bytes, [this](const Volume& volume) {
-        return get_volume_usage(volume.shard, volume.id).used_bytes;
-    });
+    const uint64_t time_ms = runtime_.executor.get_unix_time_ms();
+    const FullVolumes full_volumes = find_full_volumes(
+        *catalog_, capacity_bytes, time_ms,
+        [this](const Volume& volume) { return get_volume_usage(volume.shard, volume.id).used_bytes; });
     std::vector<VolumeId> ids;
     std::ranges::merge(full_volumes.at_quota, full_volumes.without_reservation, std::back_inserter(ids));
     return ids;

@@ -163,7 +163,7 @@ TEST_F(VolumeDeletionTest, UndeletionIsRefusedOnlyIfItTakesReservedSpace) {
         previous.volumes.at(kWal).space_limits.reserved_bytes = reserved_bytes;
         Catalog undeleted = previous;
         EXPECT_EQ(undelete_volume(undeleted, "data", std::nullopt, "data"), Status());
-        return check_keeps_reservations(undeleted, previous, "data", 100 * kMiB, [&](const Volume& volume) {
+        return check_keeps_reservations(undeleted, previous, "data", 100 * kMiB, kTimeMs, [&](const Volume& volume) {
             return volume.id == kData ? deleted_bytes : 10 * kMiB;
         });
     };
@@ -182,12 +182,33 @@ TEST_F(VolumeDeletionTest, DeletedVolumeCountsAgainstReservationsOnlyWithALock) 
     ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs, 60), Status());
     delete_volume(catalog, kData, kTimeMs + 60'000);
     catalog.volumes.at(kWal).space_limits.reserved_bytes = 50 * kMiB;
-    EXPECT_THAT(find_full_volumes(catalog, 100 * kMiB, get_used_bytes).without_reservation, IsEmpty());
+    EXPECT_THAT(find_full_volumes(catalog, 100 * kMiB, kTimeMs + 61'000, get_used_bytes).without_reservation,
+                IsEmpty());
     const Catalog previous = catalog;
     ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs + 61'000, 60), Status());
-    EXPECT_TRUE(
-        absl::IsResourceExhausted(check_keeps_reservations(catalog, previous, "s", 100 * kMiB, get_used_bytes)));
-    EXPECT_THAT(find_full_volumes(catalog, 100 * kMiB, get_used_bytes).without_reservation, ElementsAre(kWal + 1));
+    EXPECT_TRUE(absl::IsResourceExhausted(
+        check_keeps_reservations(catalog, previous, "s", 100 * kMiB, kTimeMs + 61'000, get_used_bytes)));
+    EXPECT_THAT(find_full_volumes(catalog, 100 * kMiB, kTimeMs + 61'000, get_used_bytes).without_reservation,
+                ElementsAre(kWal + 1));
+}
+
+TEST_F(VolumeDeletionTest, DeletedVolumeCountsAgainstReservationsOnlyUntilItsLockEnds) {
+    constexpr uint64_t kEndTimeMs = kTimeMs + 60'000;
+    const auto get_used_bytes = [](const Volume& volume) { return volume.id == kData ? 31 * kMiB : 0; };
+    ASSERT_EQ(create_volumes(catalog, {"unreserved"}, kGiB, ""), Status());
+    take_snapshot("s");
+    delete_volume(catalog, kData, kTimeMs);
+    ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs, 60), Status());
+    catalog.volumes.at(kWal).space_limits.reserved_bytes = 50 * kMiB;
+    const auto list_full_volumes = [&](uint64_t time_ms) {
+        return find_full_volumes(catalog, 100 * kMiB, time_ms, get_used_bytes).without_reservation;
+    };
+    EXPECT_THAT(list_full_volumes(kEndTimeMs - 1), ElementsAre(kWal + 1));
+    EXPECT_THAT(list_full_volumes(kEndTimeMs), IsEmpty());
+    Catalog undeleted = catalog;
+    ASSERT_EQ(undelete_volume(undeleted, "data", std::nullopt, "data"), Status());
+    EXPECT_TRUE(absl::IsResourceExhausted(
+        check_keeps_reservations(undeleted, catalog, "data", 100 * kMiB, kEndTimeMs, get_used_bytes)));
 }
 
 }  // namespace
