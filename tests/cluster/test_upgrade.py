@@ -13,6 +13,8 @@ from test_runbooks import SCRIPT_PRELUDE
 NEXT_BINARY = BINARY.with_name("vdarray_next")
 MAX_STALL_SECONDS = 2
 STORED_LABEL = 'loaded label="stored"'
+# `bench` keeps an NVMe association only while a volume uses it, so its paths follow the shards' owners with a delay.
+BENCH_HOSTS = r'("[^"]*:bench(-peer)?"(, )?)+'
 
 
 @pytest.fixture(scope="module")
@@ -32,11 +34,24 @@ def start_nodes(cluster, binary, names):
     cluster.wait_until_healthy()
 
 
+def drain_controller(cluster, binary, name):
+    result = cluster.run_cli("controller", "drain", name, binary=binary, check=False)
+    if result.returncode != 0:
+        assert re.match(rf"error: NVMe host\(s\) {BENCH_HOSTS} have no path to ", result.stderr), result.stderr
+        cluster.run_cli("controller", "drain", name, "--force", binary=binary)
+
+
+def check_restart(cluster, binary, name):
+    result = cluster.run_cli("array", "upgrade", "check", name, binary=binary, check=False)
+    pattern = f"error: do not restart {name} now:\n  {name} has the only path of these hosts: {BENCH_HOSTS}; .*\n"
+    assert result.returncode == 0 or re.fullmatch(pattern, result.stderr), result.stderr
+
+
 def restart_nodes(cluster, binary, names):
     for name in names:
         if name in CONTROLLERS:
-            cluster.run_cli("controller", "drain", name, binary=binary)
-        cluster.run_cli("array", "upgrade", "check", name, binary=binary)
+            drain_controller(cluster, binary, name)
+        check_restart(cluster, binary, name)
         cluster.kill_nodes(name)
         start_nodes(cluster, binary, [name])
 
