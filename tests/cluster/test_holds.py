@@ -187,7 +187,8 @@ def test_a_takeover_repeats_no_download_for_a_pending_hold(make_cluster):
     initial_size = get_downloaded_size()
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
-    wait_until(lambda: get_downloaded_size() - initial_size >= stored_size, "the drives have read every object")
+    # `stored_size` can include the output of an unfinished collection pass, and the owner downloads for a late drive.
+    wait_until(lambda: get_downloaded_size() - initial_size >= 0.92 * stored_size, "the drives have read the objects")
     cluster.kill_nodes(CONTROLLERS[1])
     cluster.set_bucket_denials([])
     wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
