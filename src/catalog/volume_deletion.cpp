@@ -92,18 +92,25 @@ std::vector<VolumeId> select_volumes_to_purge(const Catalog& catalog, uint64_t n
     };
     std::map<FamilyId, size_t> family_sizes;
     uint64_t max_freed_bytes = 0;
+    uint64_t kept_bytes = 0;  // Of the purged volumes that a pending hold keeps, which can take hours.
     for (const Volume* volume : list_volume_entries(catalog)) {
         if (volume->is_snapshot()) continue;
         ++family_sizes[get_family(*volume)];
-        if (volume->is_deleting) max_freed_bytes += get_used_bytes(*volume);
+        if (!volume->is_deleting) continue;
+        (catalog.is_kept_for_hold(*volume) ? kept_bytes : max_freed_bytes) += get_used_bytes(*volume);
     }
     std::vector<VolumeId> ids;
     if (max_freed_bytes >= needed_bytes) return ids;
     uint64_t min_freed_bytes = max_freed_bytes;
     const std::set<VolumeId> locked_ids = list_locked_deleted_volumes(catalog, time_ms);
     for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
-        if (min_freed_bytes >= needed_bytes || (max_freed_bytes >= needed_bytes && ids.size() >= min_count)) break;
         const Volume& volume = deleted.volume;
+        // The purge of this volume, and of all later ones, frees space no sooner than `kept_bytes`.
+        if (catalog.is_kept_for_hold(volume)) {
+            min_freed_bytes += kept_bytes;
+            max_freed_bytes += std::exchange(kept_bytes, 0);
+        }
+        if (min_freed_bytes >= needed_bytes || (max_freed_bytes >= needed_bytes && ids.size() >= min_count)) break;
         if (locked_ids.contains(volume.id)) continue;
         ids.push_back(volume.id);
         max_freed_bytes += get_used_bytes(volume);

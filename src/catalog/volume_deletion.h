@@ -26,7 +26,7 @@ uint64_t get_purge_threshold_bytes(const PoolSpace& pool);
 uint64_t get_bytes_to_purge(const PoolSpace& pool);
 // Returns the oldest recoverable volumes without a lock that free `needed_bytes`, together with the volumes that are
 // already purged. The size of a volume that shares blocks is only an upper bound, so the result grows to `min_count`
-// volumes unless it certainly suffices.
+// volumes unless it certainly suffices. A purged volume that a pending hold keeps counts only for other kept ones.
 std::vector<VolumeId> select_volumes_to_purge(const Catalog& catalog, uint64_t needed_bytes, size_t min_count,
                                               UsedBytesGetter get_used_bytes, uint64_t time_ms);
 

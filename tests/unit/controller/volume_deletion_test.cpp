@@ -123,6 +123,19 @@ TEST_F(EarlyPurgeTest, SelectsTheOldestVolumesAndNoMoreThanNeeded) {
     EXPECT_THAT(select_volumes(100, /*min_count=*/4), ElementsAre(kData));
 }
 
+TEST_F(EarlyPurgeTest, VolumeThatAPendingHoldKeepsDelaysOnlyThePurgeOfOtherKeptVolumes) {
+    constexpr HoldId kHoldId = 7;
+    delete_volume(catalog, kData, kTimeMs);
+    catalog.holds[kHoldId].state = HoldState::kPending;
+    purge_volume(catalog, kWal);
+    delete_volume(catalog, kThird, kTimeMs);
+    EXPECT_THAT(select_volumes(100), ElementsAre(kData));
+    EXPECT_THAT(select_volumes(200), ElementsAre(kData));
+    EXPECT_THAT(select_volumes(201), ElementsAre(kData, kThird));
+    catalog.holds[kHoldId].state = HoldState::kActive;
+    EXPECT_THAT(select_volumes(100), IsEmpty());
+}
+
 TEST_F(EarlyPurgeTest, MinimumCountAppliesOnlyWhileSharedBlocksMakeTheSizeUncertain) {
     take_snapshot("s");
     ASSERT_EQ(clone_snapshot(catalog, "data@s", "copy"), Status());
