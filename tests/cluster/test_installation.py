@@ -66,6 +66,8 @@ def write_example_configuration(directory):
     values = {"endpoint": '"http://127.0.0.1:9000"', "device_size": '"64MiB"'}
     for key, value in values.items():
         text = re.sub(rf"^{key} = \S+", f"{key} = {value}", text, flags=re.MULTILINE)
+    # The nodes cannot see that they share a machine, so each would poll on the same CPUs, and claim gigabytes.
+    text += '[io]\npoll_duration = "0s"\n[preallocation]\ncontroller_memory = "0B"\ndrive_memory = "0B"\n'
     (directory / "vdarray.toml").write_text(text)
     (directory / "credentials").write_text("[default]\naws_access_key_id = KEY\naws_secret_access_key = SECRET\n")
     for name in ["array.secret", "admin.token", "encryption.key"]:

@@ -238,10 +238,11 @@ def test_a_slow_copy_pins_its_restore_point_up_to_the_limit(make_cluster):
     cluster, _ = start_replicated_cluster(make_cluster, settings)
     array_id = cluster.get_status()["array_id"]
     shard = cluster.list_volumes()[VOLUMES[0]]["shard"]
-    # The drives' uploads hang, so the leader keeps copying one restore point.
-    cluster.set_bucket_denials([{"operations": ["PUT"], "effect": "hang"}], "replica")
+    # The drives' uploads hang, so the leader keeps copying one restore point. Until then, manifests must not hang.
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/strips/", "effect": "hang"}], "replica")
     cluster.write_volume(VOLUMES[0], os.urandom(MIB))
     cluster.wait_for_status(lambda status: status["replica"]["remaining_bytes"] > 0, "the copy has started")
+    cluster.set_bucket_denials([{"operations": ["PUT"], "effect": "hang"}], "replica")
 
     def discard_volume(volume):
         with cluster.open_volume(volume) as handle:
