@@ -216,6 +216,7 @@ def detach_volume(node, volume_id):
 def test_unstaging_writes_the_files_of_a_file_system_that_stays_mounted(node, cluster):
     volume_id = node.controller_plugin.create_volume("data")
     node.publish_volume(volume_id, FILE_SYSTEM, "/tmp/target")
+    node.guest.run_command("echo 0 >/proc/sys/vm/dirty_writeback_centisecs")  # Only unstaging may write the file.
     node.guest.run_command("mkdir /tmp/copy && mount --bind /tmp/target /tmp/copy && echo payment >/tmp/target/file")
     cluster.pause_nodes(*CONTROLLERS)  # Only unstaging needs the array.
     node.plugin.call_method("NodeUnpublishVolume", volume_id=volume_id, path="/tmp/target")

@@ -18,6 +18,7 @@ def test_host_with_one_path_is_named_and_is_not_stranded(cluster):
     cluster.run_cli("host", "add", "db-1", "--nqn", HOST_NQN)
     with create_association(cluster, 0):
         assert "db-1 have no path to controller-1" in cluster.get_cli_error("controller", "drain", "controller-0")
+        assert "only path of these hosts: db-1" in cluster.get_cli_error("array", "upgrade", "check", "controller-0")
         assert has_problem(cluster, "db-1 have only one path, to controller-0")
         for arguments in [["controller-1"], ["controller-0", "--force"]]:
             cluster.run_cli("controller", "drain", *arguments)
