@@ -52,8 +52,8 @@ def detect_fault():
     for offset in range(0, VOLUME_SIZE, 128 * KIB):
         write_data(handle, os.urandom(80 * KIB), offset)
     listings = []  # Each precedes a reading of RELOCATION_METRIC.
-    wait_until(
-        lambda: listings.append(list_segments(array, array_id)) or sum_metric(array, RELOCATION_METRIC),
+    wait_until(  # A short pass, which relocates less than one step, can precede the intended one.
+        lambda: listings.append(list_segments(array, array_id)) or sum_metric(array, RELOCATION_METRIC) > MIB,
         "a pass relocates blocks",
         interval=0.02,
     )
