@@ -2,13 +2,12 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxAnonymousCount = 64;
 constexpr size_t kMaxAuthenticatedCount = 32;
-// Lets each client of a burst present its token.
-constexpr std::chrono::milliseconds kMinEvictionAge{1000};
 
 }  // namespace
 
@@ -24,19 +23,33 @@ void RequestSlots::unlock() {
     released_.notify_all();
 }
 
+ConnectionTable::ClientWait::ClientWait(ConnectionTable& table, const Handle& handle)
+    : table_(table), entry_(*handle.entry) {
+    const std::lock_guard guard(table_.mutex_);
+    entry_.wait_start_time = Clock::now();
+}
+
+ConnectionTable::ClientWait::~ClientWait() {
+    const std::lock_guard guard(table_.mutex_);
+    entry_.completed_wait = entry_.get_client_wait(Clock::now());
+    entry_.wait_start_time.reset();
+}
+
 ConnectionTable::Handle ConnectionTable::add_connection(int socket) {
     std::unique_lock guard(mutex_);
     changed_.wait(guard, [&] { return authenticated_.size() < kMaxAuthenticatedCount; });
-    while (anonymous_.size() >= kMaxAnonymousCount) {
-        const auto eviction_time = anonymous_.front().accept_time + kMinEvictionAge;
-        if (std::chrono::steady_clock::now() < eviction_time) {
-            changed_.wait_until(guard, eviction_time);
+    while (anonymous_.size() >= limits_.max_anonymous_count) {
+        const Clock::time_point now = Clock::now();
+        const Entry& slowest =
+            *std::ranges::max_element(anonymous_, {}, [now](const Entry& entry) { return entry.get_client_wait(now); });
+        if (const Clock::duration wait = slowest.get_client_wait(now); wait < limits_.min_eviction_wait) {
+            changed_.wait_for(guard, limits_.min_eviction_wait - wait);
         } else {
-            shutdown(anonymous_.front().socket, SHUT_RDWR);
+            shutdown(slowest.socket, SHUT_RDWR);
             changed_.wait(guard);
         }
     }
-    return {anonymous_.insert(anonymous_.end(), {socket, std::chrono::steady_clock::now()})};
+    return {anonymous_.insert(anonymous_.end(), {socket})};
 }
 
 void ConnectionTable::mark_authenticated(Handle& handle) {

@@ -39,7 +39,8 @@ Result<ServerTlsContext> load_tls_context(const Config::Admin& config) {
 // A blocking socket, with or without TLS, whose reads fail beyond a limit.
 class LimitedStream final : public httplib::Stream {
 public:
-    LimitedStream(int socket, SSL_CTX* tls_context) : socket_(socket), chain_(BIO_new_socket(socket, BIO_NOCLOSE)) {
+    LimitedStream(int socket, SSL_CTX* tls_context, ConnectionTable& table, const ConnectionTable::Handle& handle)
+        : socket_(socket), table_(table), handle_(handle), chain_(BIO_new_socket(socket, BIO_NOCLOSE)) {
         if (tls_context != nullptr) chain_ = BIO_push(BIO_new_ssl(tls_context, 0), chain_);
     }
     LimitedStream(const LimitedStream&) = delete;
@@ -59,6 +60,7 @@ public:
     bool is_readable() const override { return true; }
     bool is_writable() const override { return true; }
     ssize_t read(char* data, size_t size) override {
+        const ConnectionTable::ClientWait wait(table_, handle_);
         size_t read_size = 0;
         if (remaining_size_ == 0 || BIO_read_ex(chain_, data, std::min(size, remaining_size_), &read_size) != 1)
             return -1;
@@ -66,6 +68,7 @@ public:
         return is_abandoned() ? -1 : static_cast<ssize_t>(read_size);
     }
     ssize_t write(const char* data, size_t size) override {
+        const ConnectionTable::ClientWait wait(table_, handle_);
         size_t written_size = 0;
         return BIO_write_ex(chain_, data, size, &written_size) == 1 ? static_cast<ssize_t>(written_size) : -1;
     }
@@ -84,6 +87,8 @@ private:
     }
 
     const int socket_;
+    ConnectionTable& table_;
+    const ConnectionTable::Handle& handle_;
     BIO* chain_;
     size_t remaining_size_ = kMaxAdminHeadSize;
     bool is_client_required_ = false;
@@ -157,9 +162,12 @@ private:
 
     void serve_connection(int socket, ConnectionTable::Handle& handle) {
         uint8_t first_byte = 0;
-        if (TEMP_FAILURE_RETRY(recv(socket, &first_byte, 1, MSG_PEEK)) != 1) return;
+        {
+            const ConnectionTable::ClientWait wait(connections_, handle);
+            if (TEMP_FAILURE_RETRY(recv(socket, &first_byte, 1, MSG_PEEK)) != 1) return;
+        }
         const ServerTlsContext tls_context = select_tls_context(first_byte);
-        LimitedStream stream(socket, tls_context.get());
+        LimitedStream stream(socket, tls_context.get(), connections_, handle);
         ServedConnection connection{connections_, handle, stream, {request_slots_, std::defer_lock}};
         current_connection = &connection;
         bool is_closed = false;
@@ -177,7 +185,7 @@ private:
 
     const ServerTlsContext initial_tls_context_;
     const std::filesystem::path config_path_;
-    ConnectionTable connections_;
+    ConnectionTable connections_{ConnectionTable::Limits{}};
     RequestSlots request_slots_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/mutation.h"
+#include "drive/fence_reply_limit.h"
 #include "format/strip_messages.h"
 
 namespace vdarray {
@@ -282,6 +283,7 @@ void LogService::handle_request(Caller caller, const Fence& request) {
                        .former_log_ids = device_.get_former_log_ids(),
                        .lost_fragment_headers = device_.encode_lost_fragment_headers(shard),
                        .copied_log_ids = device_.get_copied_log_ids()};
+    limit_fence_reply(reply);
     pending_replies_.spawn(reply_when_durable(std::move(caller), shard, std::move(reply)));
 }
 

@@ -16,9 +16,9 @@ Status check_received_strip(const StripKey& key, const Buffer& strip) {
     return make_error(StatusCode::kDataLoss, "strip {} arrived damaged", format_object_key(key));
 }
 
-Status check_active_bytes(uint64_t size) {
+Status check_active_bytes(uint64_t size, std::string_view destination = "upload") {
     if (size < kMaxActiveWriteBytes) return {};
-    return make_error(StatusCode::kResourceExhausted, "{} bytes of strips await upload", size);
+    return make_error(StatusCode::kResourceExhausted, "{} bytes of strips await {}", size, destination);
 }
 
 }  // namespace
@@ -46,7 +46,15 @@ Task<Status> StripWriteServer::store_and_upload(StripKey key, Buffer strip) {
 }
 
 Task<Status> StripWriteServer::store_strip(StripKey key, Buffer strip) {
+    CO_RETURN_IF_ERROR(check_active_bytes(active_store_bytes_, "the local disk"));
     CO_RETURN_IF_ERROR(check_received_strip(key, strip));
+    active_store_bytes_ += strip.size();
+    const Status status = co_await store_local_copy(key, strip);
+    active_store_bytes_ -= strip.size();
+    co_return status;
+}
+
+Task<Status> StripWriteServer::store_local_copy(StripKey key, Buffer strip) {
     // A WriteStrip keeps the lock while its upload hangs.
     while (index_.is_locked(key) && !index_.get_stored_size(key) && !index_.is_missing(key))
         co_await index_.get_change_condition().wait();
@@ -68,13 +76,25 @@ Task<Status> StripWriteServer::upload_strip(StripKey key) {
     co_await index_.wait_until_unlocked(key);
     const StripIndex::Lock lock(index_, key);
     CO_RETURN_IF_ERROR(check_strip_is_needed(key));
-    if (std::ranges::count(uploaded_keys_, key) > 0) co_return Status();
+    if (co_await confirm_recent_upload(key)) co_return Status();
     CO_RETURN_IF_ERROR(check_active_bytes(active_write_bytes_));
     const uint64_t size = index_.get_stored_size(key).value_or(0);
     active_write_bytes_ += size;
     const Status status = co_await read_and_upload(key);
     active_write_bytes_ -= size;
     co_return status;
+}
+
+// The bucket can have lost the object since, and the reply lets the owner trim its log.
+Task<bool> StripWriteServer::confirm_recent_upload(StripKey key) {
+    const auto upload = std::ranges::find(recent_uploads_, key, &StripEntry::key);
+    if (upload == recent_uploads_.end()) co_return false;
+    const uint32_t size = upload->size;
+    const std::string name = format_object_key(key);
+    const Result<ObjectListing> listing = co_await object_store_.list_objects(name, "");
+    co_return listing.ok() && std::ranges::any_of(listing->objects, [&](const FileEntry& object) {
+        return object.name == name && object.size == size;
+    });
 }
 
 Task<Status> StripWriteServer::read_and_upload(StripKey key) {
@@ -93,8 +113,8 @@ Status StripWriteServer::check_strip_is_needed(const StripKey& key) const {
 
 void StripWriteServer::record_upload(const StripKey& key, uint64_t size) {
     metrics_.uploaded_bytes.Increment(size);
-    if (uploaded_keys_.size() == kRememberedUploadCount) uploaded_keys_.pop_front();
-    uploaded_keys_.push_back(key);
+    if (recent_uploads_.size() == kRememberedUploadCount) recent_uploads_.pop_front();
+    recent_uploads_.push_back({key, static_cast<uint32_t>(size)});
 }
 
 Task<> StripWriteServer::wait_for_space(uint64_t size) {

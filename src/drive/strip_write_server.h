@@ -19,6 +19,8 @@ public:
 
 private:
     Task<Status> store_and_upload(StripKey key, Buffer strip);
+    Task<Status> store_local_copy(StripKey key, Buffer strip);
+    Task<bool> confirm_recent_upload(StripKey key);
     Task<Status> read_and_upload(StripKey key);
     Status check_strip_is_needed(const StripKey& key) const;
     void record_upload(const StripKey& key, uint64_t size);
@@ -30,8 +32,9 @@ private:
     LocalStrips& local_strips_;
     StripMetrics& metrics_;
     uint64_t active_write_bytes_ = 0;
-    // The latest ones. UploadStrip can follow a WriteStrip whose reply the controller did not await.
-    std::deque<StripKey> uploaded_keys_;
+    uint64_t active_store_bytes_ = 0;  // Separate, because hung uploads fill the other limit in an outage.
+    // UploadStrip can follow a WriteStrip whose reply the controller did not await.
+    std::deque<StripEntry> recent_uploads_;
 };
 
 }  // namespace vdarray

@@ -6,8 +6,6 @@
 #include <array>
 #include <cstring>
 
-#include "common/assert.h"
-
 namespace vdarray {
 namespace {
 
@@ -92,15 +90,16 @@ void compress_record(Record& record) {
     record.payload = Buffer::copy_from(ByteSpan(output).first(header.get_payload_size()));
 }
 
-PayloadPart get_payload_part(const Record& record, size_t block_index) {
+std::optional<PayloadPart> find_payload_part(const Record& record, size_t block_index) {
     const RecordHeader& header = record.header;
     PayloadPart part = get_uncompressed_part(header, block_index);
     if (header.is_compressed()) {
-        const size_t begin = block_index == 0 ? header.get_part_count() * sizeof(PartEndOffset)
-                                              : read_part_end_offset(record.payload, block_index - 1);
+        const size_t offsets_size = header.get_part_count() * sizeof(PartEndOffset);
+        if (offsets_size > header.get_plaintext_size()) return std::nullopt;
+        const size_t begin = block_index == 0 ? offsets_size : read_part_end_offset(record.payload, block_index - 1);
         const size_t end = read_part_end_offset(record.payload, block_index);
-        ASSERT_INVARIANT(begin < end && end <= header.get_plaintext_size(),
-                         "record sequence={} has a part from {} to {}", header.sequence, begin, end);
+        if (begin < offsets_size || begin >= end || end > header.get_plaintext_size() || end - begin > part.size)
+            return std::nullopt;
         part = {.offset = begin, .size = end - begin, .is_compressed = end - begin < part.size};
     }
     if (header.is_encrypted) {

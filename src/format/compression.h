@@ -28,7 +28,8 @@ struct PayloadPart {
     bool is_compressed = false;
 };
 
-// `block_index` counts from the first block that the record overlaps. The record must have its payload.
-PayloadPart get_payload_part(const Record& record, size_t block_index);
+// `block_index` counts from the first block that the record overlaps. The record must have its payload. Returns nullopt
+// if the offsets in a compressed payload are invalid.
+std::optional<PayloadPart> find_payload_part(const Record& record, size_t block_index);
 
 }  // namespace vdarray

@@ -19,6 +19,11 @@ IoRequest take_owned_members(IoRequest& request) {
 
 }  // namespace
 
+void ConnectionPool::ConnectionDeleter::operator()(ClientConnection* connection) const {
+    connection->scope_.cancel_all();
+    std::default_delete<ClientConnection>()(connection);
+}
+
 ConnectionPool::ConnectionPool(const FrontendWorker& worker, std::string_view protocol)
     : worker_(worker),
       protocol_(protocol),
@@ -33,7 +38,8 @@ void ConnectionPool::add_connection(ConnectionId id, std::unique_ptr<Connection>
                      stream->get_peer_address().host, kMaxConnectionCount);
         return;
     }
-    ClientConnection& connection = *(connections_[id] = factory({*this, id, std::move(stream)}));
+    ClientConnection& connection =
+        *(connections_[id] = OwnedConnection(factory({*this, id, std::move(stream)}).release()));
     connection_gauge_.Increment();
     connection.start(std::move(unread_input));
 }

@@ -35,6 +35,12 @@ public:
 private:
     friend class ClientConnection;
 
+    // The tasks of a connection use the members of its derived class, so they must end first.
+    struct ConnectionDeleter {
+        void operator()(ClientConnection* connection) const;
+    };
+    using OwnedConnection = std::unique_ptr<ClientConnection, ConnectionDeleter>;
+
     struct MovingConnection {
         ConnectionId id = 0;
         std::unique_ptr<DetachedConnection> stream;
@@ -76,8 +82,8 @@ private:
     bool is_wake_up_scheduled_ = false;
     Timer stall_timer_;
 
-    std::map<ConnectionId, std::unique_ptr<ClientConnection>> connections_;
-    std::vector<std::unique_ptr<ClientConnection>> closed_connections_;
+    std::map<ConnectionId, OwnedConnection> connections_;
+    std::vector<OwnedConnection> closed_connections_;
 };
 
 }  // namespace vdarray

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
+#include "common/throttle.h"
 #include "log/root_order.h"
 
 namespace vdarray {
@@ -102,6 +103,7 @@ Task<bool> RootWriter::confirm_members() {
 // One request per drive at a time, so that a paused drive accumulates nothing.
 Task<> RootWriter::run_replica(size_t slot) {
     Replica& replica = replicas_[slot];
+    Throttle warning_throttle;
     while (true) {
         const uint64_t connection_number = drives_.get_connection_number(slot);
         uint64_t revision = latest_.root.revision;
@@ -121,6 +123,11 @@ Task<> RootWriter::run_replica(size_t slot) {
         }
         const auto response = co_await drives_.call(slot, latest_);
         if (!response.ok()) {
+            if (!absl::IsUnavailable(response.status()) &&
+                warning_throttle.try_acquire(tasks_.get_executor().get_time())) {
+                spdlog::warn("shard {}: retrying a root that {} has refused: {}", committed_.shard,
+                             drives_.get_drive_names(get_slot_bit(slot)), get_message(response.status()));
+            }
             co_await sleep_for(kRetryInterval);
         } else if (response->body.rejection) {
             on_rejection_(*response->body.rejection);

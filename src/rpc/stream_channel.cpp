@@ -1,6 +1,7 @@
 #include "rpc/stream_channel.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include "common/bytes.h"
 #include "common/checksum.h"
@@ -77,6 +78,18 @@ void StreamChannel::close(const Status& reason) {
     });
 }
 
+// Stored data determines the size of some messages, so an excess must not end the process.
+bool StreamChannel::try_accept_frame(MessageType type, uint64_t request_id, size_t body_size, size_t attachment_size) {
+    if (!connection_) return false;
+    if (body_size <= kMaxBodySize && attachment_size <= kMaxAttachmentSize) return true;
+    const Status error = make_error(
+        StatusCode::kInternal, "a message of type {} has body_size={} and attachment_size={}; the limits are {} and {}",
+        static_cast<int>(type), body_size, attachment_size, kMaxBodySize, kMaxAttachmentSize);
+    spdlog::error("{}", get_message(error));
+    type == MessageType::kReply ? send_error(request_id, error) : close(error);
+    return false;
+}
+
 void StreamChannel::send_header_and_body(MessageType type, uint64_t request_id, ByteSpan body, size_t attachment_size) {
     const FrameHeader header = make_frame_header(type, request_id, body, attachment_size);
     connection_->send_copy(get_object_bytes(header));
@@ -85,22 +98,22 @@ void StreamChannel::send_header_and_body(MessageType type, uint64_t request_id, 
 
 void StreamChannel::send_page_frame(MessageType type, uint64_t request_id, ByteSpan body,
                                     std::span<const Buffer> pages) {
-    if (!connection_) return;
     size_t size = 0;
     for (const Buffer& buffer : pages) size += buffer.size();
+    if (!try_accept_frame(type, request_id, body.size(), size)) return;
     send_header_and_body(type, request_id, body, size);
     connection_->send_pages(pages);
     flush_batched_frames();
 }
 
 void StreamChannel::send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
-    if (!connection_) return;
+    if (!try_accept_frame(type, request_id, body.size(), attachment.size())) return;
     queue_frame(type, request_id, body, std::move(attachment));
     flush_batched_frames();
 }
 
 void StreamChannel::send_batched_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
-    if (!connection_) return;
+    if (!try_accept_frame(type, request_id, body.size(), attachment.size())) return;
     if (batched_frames_.empty()) {
         if (executor_.get_time() >= get_batch_deadline())
             return queue_frame(type, request_id, body, std::move(attachment));
@@ -127,7 +140,8 @@ void StreamChannel::queue_frame(MessageType type, uint64_t request_id, ByteSpan 
 }
 
 Future<Result<Response<Bytes>>> StreamChannel::start_call(MessageType type, ByteSpan body, Buffer attachment) {
-    if (!connection_) return make_ready_future<Result<Response<Bytes>>>(make_closed_error());
+    if (!try_accept_frame(type, /*request_id=*/0, body.size(), attachment.size()))
+        return make_ready_future<Result<Response<Bytes>>>(make_closed_error());
     remove_abandoned_calls();
     const uint64_t request_id = next_call_id_++;
     send_frame(type, request_id, body, std::move(attachment));

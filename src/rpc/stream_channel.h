@@ -44,6 +44,9 @@ private:
     void on_close(const Status& reason) override { close(reason); }
     Buffer get_receive_buffer() override { return reader_.get_receive_buffer(); }
 
+    // Returns false if the channel is closed. An oversized reply becomes an error, and any other oversized frame closes
+    // the channel.
+    bool try_accept_frame(MessageType type, uint64_t request_id, size_t body_size, size_t attachment_size);
     void send_header_and_body(MessageType type, uint64_t request_id, ByteSpan body, size_t attachment_size);
     void queue_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment);
     void flush_batched_frames();

@@ -24,11 +24,12 @@ void fill_from_record(BlockKey key, FamilyId family, const Record& record, Secto
     if (!header.is_encrypted && !cipher.accepts_plaintext()) return image.mark_sectors_lost(sectors);
     const BlockPosition position{get_block_offset(key), family, get_record_range(header).get_sectors(key)};
     const size_t block_index = get_block_index(header, key);
-    const PayloadPart part = get_payload_part(record, block_index);
-    Result<Buffer> data = header.is_encrypted
-                              ? cipher.decrypt_block(ByteSpan(record.payload).subspan(part.offset, part.size), position)
-                              : record.payload.get_slice(part.offset, part.size);
-    if (data.ok() && part.is_compressed) data = decompress_block(*data);
+    const std::optional<PayloadPart> part = find_payload_part(record, block_index);
+    if (!part) return image.mark_sectors_lost(sectors);
+    Result<Buffer> data =
+        header.is_encrypted ? cipher.decrypt_block(ByteSpan(record.payload).subspan(part->offset, part->size), position)
+                            : record.payload.get_slice(part->offset, part->size);
+    if (data.ok() && part->is_compressed) data = decompress_block(*data);
     // The catalog of a forced takeover can lack the data key.
     if (!data.ok()) return image.mark_sectors_lost(sectors);
     image.fill_sectors(sectors, *data, block_index == 0 ? header.offset % kBlockSize / kSectorSize : 0);
@@ -205,9 +206,11 @@ std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
     if (number >= kMixedBlockFlag || number <= find_discard(key)) return std::nullopt;
     const Record& record = get_record(number);
     if (record.payload.empty()) return std::nullopt;
-    const PayloadPart part = get_payload_part(record, get_block_index(record.header, key));
-    return BlockView{ByteSpan(record.payload).subspan(part.offset, part.size),
-                     part.size == record.payload.size() ? std::optional(record.header.payload_checksum) : std::nullopt};
+    const std::optional<PayloadPart> part = find_payload_part(record, get_block_index(record.header, key));
+    if (!part) return std::nullopt;
+    return BlockView{
+        ByteSpan(record.payload).subspan(part->offset, part->size),
+        part->size == record.payload.size() ? std::optional(record.header.payload_checksum) : std::nullopt};
 }
 
 SectorMask Memtable::get_unchanged_sectors(BlockKey key) const {

@@ -17,9 +17,10 @@ void encrypt_payload(Record& record, FamilyId family, BlockCipher& cipher, Paylo
     // A write that has waited has left the cache, and the cipher overlaps few misses.
     prefetch_bytes(ByteSpan(record.payload).first(std::min<size_t>(record.payload.size(), kBlockSize)));
     Buffer encrypted = arena.allocate_payload(record.payload.size() + part_count * kEncryptionOverhead);
-    uint8_t* destination = std::copy_n(record.payload.data(), get_payload_part(record, 0).offset, encrypted.data());
+    uint8_t* destination =
+        std::copy_n(record.payload.data(), find_payload_part(record, 0).value().offset, encrypted.data());
     for (size_t index = 0; index < part_count; ++index) {
-        const PayloadPart part = get_payload_part(record, index);
+        const PayloadPart part = find_payload_part(record, index).value();
         const ByteSpan plaintext = ByteSpan(record.payload).subspan(part.offset, part.size);
         const BlockKey key = make_block_key(range.branch, range.offset) + index;
         cipher.encrypt_block(plaintext, {get_block_offset(key), family, range.get_sectors(key)}, destination);

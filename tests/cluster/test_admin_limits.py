@@ -82,7 +82,7 @@ def test_slow_clients_without_a_token_do_not_block_a_request_with_one(make_clust
     address = ("127.0.0.1", cluster.get_node(0)["admin_port"])
     with contextlib.ExitStack() as stack:
         # More than the limit of anonymous connections, and fewer than the listen queue holds.
-        *slow_clients, client = [stack.enter_context(socket.create_connection(address, timeout=60)) for _ in range(100)]
+        *slow_clients, client = [stack.enter_context(socket.create_connection(address, timeout=60)) for _ in range(160)]
         client.sendall(b"GET /v1/log HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n" % cluster.get_token().encode())
         poller = select.poll()
         poller.register(client, select.POLLIN)

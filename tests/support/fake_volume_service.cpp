@@ -134,6 +134,7 @@ void FakeArray::execute_submission(Submission submission) {
 }
 
 IoResult FakeArray::execute_request(const IoRequest& request) {
+    if (request.operation == IoOperation::kEnforceCatalog) return {};
     const Volume* volume = catalog_->find_volume(request.volume);
     if (volume == nullptr) return {IoStatus::kNoVolume};
     ASSERT_INVARIANT(request.shard == volume->shard && request.length > 0 && request.offset < volume->size_bytes &&

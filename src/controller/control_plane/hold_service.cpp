@@ -1,5 +1,8 @@
 #include "controller/control_plane/hold_service.h"
 
+#include <spdlog/spdlog.h>
+
+#include "common/throttle.h"
 #include "io/object_listing.h"
 #include "io/retry.h"
 #include "log/restore_point_manifests.h"
@@ -39,12 +42,20 @@ private:
     bool is_pending(HoldId id) const { return catalog_.get_snapshot()->is_hold_pending(id); }
     bool is_listed(HoldId id) const { return catalog_.get_snapshot()->holds.contains(id); }
 
+    void log_retry(std::string_view step, HoldId id, const Status& error) {
+        if (warning_throttle_.try_acquire(runtime_.executor.get_time()))
+            spdlog::warn("retrying the {} of the hold with id {}: {}", step, id, get_message(error));
+    }
+
     Task<> serve_hold(HoldId id) {
         for (Backoff backoff(runtime_.random); is_pending(id); co_await backoff.wait()) co_await take_hold(id);
         while (is_listed(id) && is_hold_taken(catalog_.get_snapshot()->holds.at(id).state))
             co_await catalog_.get_changed().wait();
-        for (Backoff backoff(runtime_.random); is_listed(id) && !(co_await remove_hold(id)).ok();)
-            co_await backoff.wait();
+        for (Backoff backoff(runtime_.random); is_listed(id); co_await backoff.wait()) {
+            const Status status = co_await remove_hold(id);
+            if (status.ok()) break;
+            log_retry("removal", id, status);
+        }
         served_ids_.erase(id);
     }
 
@@ -62,12 +73,14 @@ private:
     }
 
     // Returns early if the hold needs a new marker. A release cancels no upload, so that it deletes the manifest.
-    Task<> take_hold(HoldId id) const {
+    Task<> take_hold(HoldId id) {
         const auto point = co_await run_while_pending(id, markers_.collect_restore_point(id));
         // The activation can be delayed for any time, so each attempt has its own audit.
         for (Backoff backoff(runtime_.random); point && is_pending(id); co_await backoff.wait()) {
             if (co_await run_while_pending(id, markers_.audit_hold(point->manifest.key)) != true) co_return;
-            if ((co_await activate_hold(*point)).ok()) co_return;
+            const Status status = co_await activate_hold(*point);
+            if (status.ok()) co_return;
+            log_retry("activation", id, status);
         }
     }
 
@@ -100,6 +113,7 @@ private:
     CatalogService& catalog_;
     MarkerService& markers_;
     std::set<HoldId> served_ids_;
+    Throttle warning_throttle_;
     TaskScope tasks_;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kKeepAliveMargin = 5s;
 // A host that disconnects closes its I/O queues first, and then needs the admin queue for the shutdown.
 constexpr Duration kShutdownTimeout = 4s;
 constexpr Duration kProofCheckInterval = 500ms;
+// For a host without a keep-alive timeout. Linux would reset the path after 30 s.
+constexpr Duration kDefaultProofTimeout = 15s;
 constexpr Duration kMinRescanDelay = 500ms;  // Doubles with each scan that rejects a namespace.
 constexpr Duration kMaxRescanDelay = 8s;
 constexpr Duration kQueueFreezeDelay = 50ms;  // Until then the host would replace each completed command.
@@ -214,8 +216,7 @@ Task<> AdminQueue::execute_with_confirmed_catalog(CommandIndex index, uint64_t a
     if (!is_catalog_unavailable_) catalog = co_await await_with_timeout(wait_for_catalog(), kCatalogTimeout);
     // One confirmation resumes all the commands that waited for it. Each iteration builds one page per queue.
     if (namespaces_.size() > kMaxUnpacedNamespaceCount) {
-        const std::shared_ptr<Semaphore> semaphore = page_semaphore_;
-        const Semaphore::Permit permit = co_await semaphore->acquire_permit();
+        const Semaphore::Permit permit = co_await page_semaphore_.acquire_permit();
         co_await sleep_for(0ns);
     }
     if (association != key_.association) co_return discard_command(index);
@@ -389,15 +390,20 @@ CommandStatus AdminQueue::set_io_queue_limit(uint32_t requested_counts) {
 }
 
 void AdminQueue::request_proof(Callback<bool> on_proof) {
-    if (proofs_awaiting_notice_.empty() && proofs_awaiting_response_.empty()) start_proof_timer();
+    if (proofs_awaiting_notice_.empty() && proofs_awaiting_response_.empty()) {
+        proof_start_time_ = get_pool().get_executor().get_time();
+        start_proof_timer();
+    }
     proofs_awaiting_notice_.push_back(std::move(on_proof));
     send_pending_notice();
 }
 
 void AdminQueue::start_proof_timer() {
     proof_timer_.start(kProofCheckInterval, [this] {
-        if (keep_alive_timeout_ == 0s || (proofs_awaiting_notice_.empty() && proofs_awaiting_response_.empty())) return;
-        if (get_pool().get_executor().get_time() <= keep_alive_time_ + keep_alive_timeout_) return start_proof_timer();
+        if (proofs_awaiting_notice_.empty() && proofs_awaiting_response_.empty()) return;
+        const Instant deadline = keep_alive_timeout_ > 0s ? keep_alive_time_ + keep_alive_timeout_
+                                                          : proof_start_time_ + kDefaultProofTimeout;
+        if (get_pool().get_executor().get_time() <= deadline) return start_proof_timer();
         for (auto* proofs : {&proofs_awaiting_response_, &proofs_awaiting_notice_}) {
             for (Callback<bool>& on_proof : std::exchange(*proofs, {})) on_proof(false);
         }
@@ -407,6 +413,7 @@ void AdminQueue::start_proof_timer() {
 void AdminQueue::execute_event_request(CommandIndex index) {
     if (event_request_) return complete_command(index, CommandStatus::kAsyncEventLimitExceeded);
     event_request_ = index;
+    proof_start_time_ = get_pool().get_executor().get_time();
     for (Callback<bool>& on_proof : std::exchange(proofs_awaiting_response_, {})) on_proof(true);
     send_pending_notice();
 }

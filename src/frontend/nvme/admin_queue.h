@@ -44,7 +44,7 @@ public:
     // can have been in flight.
     //
     // The argument is false if the host has also stopped its keep-alives. Linux does so while it deletes a path, and
-    // waits for that path's writes.
+    // waits for that path's writes. Without a keep-alive timeout, it is false after 15 s without an event request.
     void request_proof(Callback<bool> on_proof);
     // Ends the association soon, because its host may not have seen that connection end, and still wait for its
     // commands.
@@ -106,8 +106,7 @@ private:
 
     CatalogSnapshot catalog_;
     bool is_catalog_unavailable_ = false;  // From a command's timeout until the next confirmation.
-    // Shared with the tasks, which the base class destroys after this member.
-    const std::shared_ptr<Semaphore> page_semaphore_ = std::make_shared<Semaphore>(1);
+    Semaphore page_semaphore_{1};
     NamespaceMap namespaces_;
     std::map<NamespaceId, Attachment> attachments_;  // One per namespace.
     std::set<NamespaceId> changed_namespaces_;
@@ -127,6 +126,7 @@ private:
     std::vector<Callback<bool>> proofs_awaiting_notice_;
     std::vector<Callback<bool>> proofs_awaiting_response_;
     Instant keep_alive_time_;
+    Instant proof_start_time_;  // Since then, proofs have waited without a new event request.
     Timer proof_timer_{get_pool().get_executor()};
     Timer shutdown_timer_{get_pool().get_executor()};
 };

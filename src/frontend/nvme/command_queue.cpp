@@ -90,7 +90,7 @@ void CommandQueue::on_pdu_end(bool is_data_intact) {
     ActiveCommand& active = commands_[receiving_index_];
     if (!is_data_intact) active.transfer_status = CommandStatus::kTransientTransportError;
     if (!is_receiving_capsule_) {
-        if (active.missing_size == 0) finish_transfer(receiving_index_);
+        if (active.missing_size == 0) finish_data_input(receiving_index_);
         return;
     }
     const bool needs_transfer = get_direction(active.command) == Direction::kToController && active.data.empty();
@@ -98,8 +98,23 @@ void CommandQueue::on_pdu_end(bool is_data_intact) {
 }
 
 void CommandQueue::authorize_transfer(CommandIndex index) {
-    commands_[index].transfer_size <= kMaxInCapsuleSize ? admit_command(index)
-                                                        : reject_command(index, CommandStatus::kInvalidField);
+    if (commands_[index].transfer_size > kMaxInCapsuleSize) return reject_command(index, CommandStatus::kInvalidField);
+    unreserved_transfers_.push_back(index);
+    if (unreserved_transfers_.size() == 1) request_data(index);
+}
+
+void CommandQueue::request_data(CommandIndex index) {
+    ActiveCommand& active = commands_[index];
+    active.data = Buffer::allocate(active.transfer_size);
+    active.missing_size = active.transfer_size;
+    send_ready_to_transfer(active.command.command_id, index, active.transfer_size);
+}
+
+void CommandQueue::finish_data_input(CommandIndex index) {
+    if (unreserved_transfers_.empty() || unreserved_transfers_.front() != index) return finish_transfer(index);
+    unreserved_transfers_.pop_front();
+    admit_command(index);
+    if (!unreserved_transfers_.empty()) request_data(unreserved_transfers_.front());
 }
 
 void CommandQueue::reject_command(CommandIndex index, CommandStatus status) {
@@ -152,9 +167,7 @@ bool CommandQueue::try_start_command(CommandIndex index) {
     reservation.is_overdue = get_pool().get_executor().get_time() >= get_limit_deadline(index);
     if (!try_reserve(reservation)) return false;
     if (get_direction(active.command) == Direction::kToController && active.data.size() < active.transfer_size) {
-        active.data = Buffer::allocate(active.transfer_size);
-        active.missing_size = active.transfer_size;
-        send_ready_to_transfer(active.command.command_id, index, active.transfer_size);
+        request_data(index);
     } else {
         finish_transfer(index);
     }

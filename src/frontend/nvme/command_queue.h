@@ -36,7 +36,8 @@ protected:
     // The volume to which the command's memory and traffic count. It must not change after on_command_arrival.
     virtual VolumeId get_charged_volume(CommandIndex index) const;
     // The command's data is not in its capsule, so the host can hold its memory by never sending it. Must lead to
-    // admit_command, reject_command or close. By default, only a transfer that would fit a capsule is admitted.
+    // admit_command, reject_command or close. By default, only a transfer that would fit a capsule is accepted, one at
+    // a time, and it is admitted once its data has arrived.
     virtual void authorize_transfer(CommandIndex index);
     // Lets the command wait for memory and for its data.
     void admit_command(CommandIndex index);
@@ -84,6 +85,8 @@ private:
     BudgetAccount get_account(CommandIndex index) const;
     Reservation make_command_reservation(CommandIndex index) const;
     bool try_start_command(CommandIndex index);
+    void request_data(CommandIndex index);
+    void finish_data_input(CommandIndex index);
     void finish_transfer(CommandIndex index);
     void send_completion(uint16_t command_id, CommandStatus status, uint64_t result);
 
@@ -92,6 +95,8 @@ private:
     std::vector<CommandIndex> free_indexes_;
     // By account and Reservation::is_small_transfer.
     std::map<std::pair<BudgetAccount, bool>, std::deque<CommandIndex>> commands_awaiting_budget_;
+    // Commands that need no grant and have no reservation yet. The data of the first has been requested.
+    std::deque<CommandIndex> unreserved_transfers_;
 
     // The PDU being received.
     CommandIndex receiving_index_ = 0;

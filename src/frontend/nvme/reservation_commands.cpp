@@ -77,14 +77,15 @@ Task<Result<CatalogSnapshot>> retry_while_unavailable(Executor& executor, Instan
     }
 }
 
-Task<> wait_for_enforcement(VolumeService& service, CatalogSnapshot catalog, VolumeId id) {
+// Like a write, it waits through a failover. Gives false if the request was cancelled.
+Task<bool> wait_for_enforcement(VolumeService& service, CatalogSnapshot catalog, VolumeId id) {
     const Volume* volume = catalog->find_volume(id);
-    if (volume == nullptr || !is_rule_enabled(Rule::kEnforceReservationBeforeReply)) co_return;
-    const Promise<Unit> promise;
+    if (volume == nullptr || !is_rule_enabled(Rule::kEnforceReservationBeforeReply)) co_return true;
+    const Promise<bool> promise;
     service.submit(
         {.operation = IoOperation::kEnforceCatalog, .shard = volume->shard, .catalog_version = catalog->version},
-        [promise](IoResult /*result*/) { promise.set_value({}); });
-    co_await promise.get_future();
+        [promise](IoResult result) { promise.set_value(result.status == IoStatus::kOk); });
+    co_return co_await promise.get_future();
 }
 
 Task<ReservationReply> report_reservation(Executor& executor, VolumeService& service, ReservationRequest request) {
@@ -96,7 +97,7 @@ Task<ReservationReply> report_reservation(Executor& executor, VolumeService& ser
     if (!catalog.ok()) co_return {CommandStatus::kInternalPathError};
     const Volume* volume = find_command_volume(**catalog, request);
     if (const CommandStatus status = check_volume(volume); status != CommandStatus::kSuccess) co_return {status};
-    co_await wait_for_enforcement(service, *catalog, volume->id);
+    if (!co_await wait_for_enforcement(service, *catalog, volume->id)) co_return {CommandStatus::kInternalPathError};
     Bytes report = make_reservation_report(get_persistent_reservation(**catalog, volume->id));
     report.resize(command.data.length);
     co_return {.data = Buffer::copy_from(report)};
@@ -145,7 +146,7 @@ Task<CommandStatus> change_reservation(Executor& executor, VolumeService& servic
     }
     const Volume* volume = find_command_volume(**catalog, request);
     if (volume == nullptr) co_return CommandStatus::kInvalidNamespace;
-    co_await wait_for_enforcement(service, *catalog, volume->id);
+    if (!co_await wait_for_enforcement(service, *catalog, volume->id)) co_return CommandStatus::kInternalPathError;
     if (*status == CommandStatus::kSuccess && command->action == ReservationAction::kPreempt)
         spdlog::info("{:?} has preempted key {:#x} on volume id {}", request.host.nqn, command->argument_key,
                      volume->id);

@@ -17,7 +17,7 @@ Record make_compressed_record(uint64_t offset, const Buffer& data) {
 std::vector<uint8_t> decompress_payload(const Record& record) {
     std::vector<uint8_t> data;
     for (size_t index = 0; data.size() < record.header.get_data_size(); ++index) {
-        const PayloadPart part = get_payload_part(record, index);
+        const PayloadPart part = find_payload_part(record, index).value();
         const Buffer stored = record.payload.get_slice(part.offset, part.size);
         std::ranges::copy(part.is_compressed ? decompress_block(stored).value() : stored, std::back_inserter(data));
     }

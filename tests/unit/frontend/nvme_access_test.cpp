@@ -170,6 +170,16 @@ TEST_F(NvmeAccessTest, ReservationCommandAppliesOnlyAfterAProofThatFollowsTheLas
     EXPECT_EQ(get_registrant_count(), 2);
 }
 
+TEST_F(NvmeAccessTest, ReservationCommandFailsIfItsShardDoesNotConfirmIt) {
+    array.is_pausing_requests = true;
+    admin.send_event_request();
+    send_reservation_command(IoOpcode::kReservationRegister, 0, {0, kOwnKey});
+    answer_challenge();
+    ASSERT_TRUE(simulation.run_until([&] { return array.paused_submissions.size() == 1; }));
+    array.paused_submissions.front().on_complete({.status = IoStatus::kCancelled});
+    EXPECT_EQ(queue.receive_result().status, kInternalPathError);
+}
+
 TEST_F(NvmeAccessTest, PreemptionNeedsATypeOnlyToTakeTheReservation) {
     admin.send_event_request();
     const auto execute_command = [&](IoOpcode opcode, uint32_t fields, const ReservationKeys& keys) {

@@ -214,6 +214,40 @@ TEST_F(NvmeIoTest, FabricsCommandsWithoutTheirDataDelayNoLargeWrite) {
     EXPECT_LT(simulation.get_elapsed_time() - start_time, 100ms);
 }
 
+TEST_F(NvmeIoTest, FabricsCommandsWithoutTheirDataDelayNoIdentify) {
+    Command command = make_fabrics_command(FabricsType::kAuthenticationSend, 0, 0, 0);
+    command.data.length = kMaxInCapsuleSize;
+    for (int queue_index = 0; queue_index < 32; ++queue_index) {
+        const Association path = create_association();
+        for (int index = 0; index < 100; ++index) path.admin.send_command(command);
+    }
+    simulation.run_for(100ms);
+    constexpr int kIdentifyCount = 32;
+    array.allocated_size_delay = 1s;
+    Command identify = make_admin_command(AdminOpcode::kIdentify, static_cast<uint8_t>(IdentifyPage::kNamespace));
+    identify.namespace_id = volume;
+    identify.data.length = kIdentifySize;
+    const Duration start_time = simulation.get_elapsed_time();
+    const Association path = create_association();
+    for (int index = 0; index < kIdentifyCount; ++index) path.admin.send_command(identify);
+    for (int index = 0; index < kIdentifyCount; ++index) EXPECT_EQ(path.admin.receive_result().status, kSuccess);
+    EXPECT_LT(simulation.get_elapsed_time() - start_time, 1500ms);
+}
+
+TEST_F(NvmeIoTest, DataOfCommandsWithoutAGrantIsRequestedOneAtATime) {
+    Command command = make_admin_command(AdminOpcode::kSetFeatures, static_cast<uint8_t>(Feature::kHostBehavior));
+    command.data.length = kBlockSize;
+    TestQueue& admin = association.admin;
+    for (int index = 0; index < 3; ++index) admin.send_command(command);
+    for (int index = 0; index < 3; ++index) {
+        const auto request = load_object<TransferPdu>(admin.receive_pdu());
+        ASSERT_EQ(request.length, kBlockSize);
+        EXPECT_EQ(admin.execute_command(make_admin_command(AdminOpcode::kKeepAlive)).status, kSuccess);
+        admin.send_data(request, 0, block);
+        EXPECT_EQ(admin.receive_result().status, kFeatureNotChangeable);
+    }
+}
+
 TEST_F(NvmeIoTest, StalledWritesBlockNeitherReadsNorAnotherVolumeOnTheirQueue) {
     const VolumeId other_volume = add_granted_volume("other", 1);
     TestQueue& queue = add_io_queue(association);
@@ -383,6 +417,16 @@ TEST_F(NvmeIoTest, UnprovenWritesGetAPathErrorOnceKeepAlivesStop) {
     for (int count = 0; count < 3; ++count) EXPECT_EQ(queue.receive_result().status, kInternalPathError);
     path.admin.send_event_request();
     simulation.run_for(1s);
+    EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize));
+}
+
+TEST_F(NvmeIoTest, UnprovenWriteGetsAPathErrorWithoutAKeepAliveTimeout) {
+    array.is_requiring_proofs = true;
+    TestQueue& queue = add_io_queue(association);
+    queue.send_command(make_write_command(), block);
+    EXPECT_FALSE(queue.stream.wait_for_input(14s));
+    ASSERT_TRUE(queue.stream.wait_for_input(2s));
+    EXPECT_EQ(queue.receive_result().status, kInternalPathError);
     EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize));
 }
 

@@ -21,7 +21,8 @@ struct Echo {
     VDARRAY_FIELDS(text)
 };
 
-// Echoes each request, except that the text "error" gets an error and "ignore" gets no reply.
+// Echoes each request, except that the text "error" gets an error, "ignore" no reply, and "oversized" one that
+// exceeds a frame.
 struct EchoHandler : ChannelHandler {
     void on_open(Channel& /*channel*/) override { ++open_count; }
     void on_close(Channel& /*channel*/, const Status& /*reason*/) override { ++close_count; }
@@ -31,6 +32,8 @@ struct EchoHandler : ChannelHandler {
         const std::optional<Echo> request = channel.parse_body<Echo>(message);
         if (!request || request->text == "ignore") return;
         if (request->text == "error") return channel.send_error(message.request_id, absl::NotFoundError("no such key"));
+        if (request->text == "oversized")
+            return channel.send_reply(message.request_id, std::string(Channel::kMaxBodySize + 1, 'x'));
         channel.send_reply(message.request_id, request->text, message.retain_attachment());
     }
 
@@ -99,6 +102,14 @@ TEST_F(ChannelTest, CarriesAttachmentsOfEverySizeOverASplitStream) {
 
 TEST_F(ChannelTest, ReturnsThePeersError) {
     EXPECT_EQ(simulation.run_task(open_channel().call(Echo{"error"})).status(), absl::NotFoundError("no such key"));
+}
+
+TEST_F(ChannelTest, OversizedReplyBecomesAnErrorAndOversizedRequestClosesTheChannel) {
+    Channel& channel = open_channel();
+    EXPECT_THAT(simulation.run_task(channel.call(Echo{"oversized"})).status().message(), HasSubstr("body_size="));
+    EXPECT_TRUE(simulation.run_task(channel.call(Echo{"text"})).ok());
+    EXPECT_FALSE(simulation.run_task(channel.call(Echo{std::string(Channel::kMaxBodySize + 1, 'x')})).ok());
+    EXPECT_TRUE(simulation.run_until([&] { return server_handler.open_count == 2; }, 10s));
 }
 
 TEST_F(ChannelTest, PassesTheReplyToASendToTheHandler) {

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "common/bytes.h"
+#include "encryption/block_cipher.h"
+#include "format/compression.h"
 #include "io/random.h"
 
 namespace vdarray {
@@ -36,6 +39,29 @@ TEST(MemtableTest, RecoveredHeadersGiveTheSameIndexAsTheirRecords) {
         recovered.finish_index();
         ASSERT_EQ(list_entries(recovered), list_entries(original)) << "record_count=" << record_count;
         ASSERT_EQ(recovered.get_discarded_block_count(), original.get_discarded_block_count());
+    }
+}
+
+TEST(MemtableTest, InvalidOffsetsInACompressedRecordLoseOnlyTheirBlocks) {
+    for (const uint16_t end_offset : {0, 3, UINT16_MAX}) {
+        Record record{{.sequence = 1, .length = 2 * kBlockSize, .branch = BranchId{1}},
+                      Buffer::allocate_zeroed(2 * kBlockSize)};
+        compress_record(record);
+        ASSERT_TRUE(record.header.is_compressed());
+        std::ranges::copy(get_object_bytes(end_offset), record.payload.begin() + sizeof(end_offset));
+        Memtable memtable({kBlockCount, kGiB}, {}, {});
+        memtable.add_record(record);
+        const KeyRing keys;
+        SeededRandom random(1);
+        BlockCipher cipher(keys, random);
+        for (const uint64_t offset : {uint64_t{0}, uint64_t{kBlockSize}}) {
+            const BlockKey key = make_block_key(BranchId{1}, offset);
+            BlockImage image;
+            FetchedRecords fetched;
+            memtable.fill_block(key, get_first_branch_family(BranchId{1}), image, fetched, cipher);
+            EXPECT_EQ(image.lost_sectors, offset == 0 ? 0 : 0xff);
+            EXPECT_EQ(memtable.find_whole_block(key).has_value(), offset == 0);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 #include "segment/local_segments.h"
 
+#include "drive/strip_write_server.h"
 #include "strip_cluster.h"
 
 namespace vdarray {
@@ -31,6 +32,50 @@ TEST_F(LocalSegmentsTest, QueriesAndUploadsDoNotWaitBehindStripsOnABusyLink) {
     EXPECT_EQ(presences.front().stored_strips.count(), drives.size());
     EXPECT_TRUE(simulation.run_task(get_executor(), local_segments.upload_segment(get_keys(0), 2s)));
     EXPECT_GT(stores.get_task_count(), 0);
+}
+
+TEST_F(LocalSegmentsTest, UploadRepeatsOnlyTheRecentUploadsThatTheBucketHasLost) {
+    ASSERT_TRUE(simulation.run_task(get_executor(), store_segment(0)));
+    const SegmentKeys keys = get_keys(0);
+    ASSERT_TRUE(simulation.run_task(get_executor(), local_segments.upload_segment(keys, 2s)));
+    bucket.objects.erase(format_object_key(keys[0]));
+    get_object(keys[1]) = get_object(keys[1]).get_slice(0, kBlockSize);
+    ASSERT_TRUE(simulation.run_task(get_executor(), local_segments.upload_segment(keys, 2s)));
+    ASSERT_EQ(count_strip_objects(), keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+        EXPECT_TRUE(is_valid_strip(get_object(keys[index]), keys[index]));
+        EXPECT_EQ(drives[keys[index].drive]->get_counter("strip_uploaded_bytes_total"),
+                  (index < 2 ? 2 : 1) * kStripSize);
+    }
+}
+
+TEST_F(LocalSegmentsTest, DriveRefusesStripsWhile512MiBWaitForItsDisk) {
+    constexpr size_t kLargePayloadSize = 8 * kMiB;
+    SegmentData data(drives.size(), kLargePayloadSize);
+    data.append_bytes(0, Buffer::allocate_zeroed(kLargePayloadSize - kStripTrailerSize));
+    const StripKey key = get_keys(0)[0];
+    const Buffer strip = std::move(data).finish_strips(get_keys(0))[0];
+    ASSERT_EQ(strip.size(), kLargePayloadSize);
+
+    SimulatedProcess& process = simulation.add_process("slow-drive");
+    const Runtime runtime = process.get_runtime();
+    SimulatedDirectory& directory = simulation.add_directory();
+    directory.latency = {.minimum = 1s, .maximum = 1s};
+    const std::unique_ptr<LocalDisk> disk = directory.open(process.get_thread(0).executor);
+    StripIndex index;
+    StripMetrics metrics{runtime.metrics};
+    LocalStrips local_strips(runtime.executor, *disk, index, metrics, kGiB);
+    StripWriteServer server(runtime, index, local_strips, metrics);
+    std::map<StatusCode, int> result_counts;
+    TaskScope stores(runtime.executor);
+    for (int count = 0; count < 66; ++count) {
+        stores.spawn(forward_result(server.store_strip(key, strip),
+                                    [&](const Status& status) { ++result_counts[status.code()]; }));
+    }
+    EXPECT_EQ(result_counts[StatusCode::kResourceExhausted], 2);
+    simulation.run_for(10s);
+    EXPECT_EQ(result_counts[StatusCode::kOk], 64);
+    EXPECT_EQ(simulation.run_task(runtime.executor, server.store_strip(key, strip)), Status());
 }
 
 }  // namespace
