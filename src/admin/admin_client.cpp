@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kStatusTimeout = 3s;
 constexpr std::chrono::milliseconds kCallTimeout = 30s;
+constexpr std::chrono::milliseconds kExpiryTimeout = 10s;
 constexpr std::chrono::milliseconds kMaxConflictDelay = 250ms;
 
 class HttpRequest {
@@ -49,6 +50,16 @@ public:
         if (method != "GET") curl_easy_setopt(handle_, CURLOPT_COPYPOSTFIELDS, body.c_str());
         curl_easy_setopt(handle_, CURLOPT_CUSTOMREQUEST, method.c_str());
         return get_result(curl_easy_perform(handle_));
+    }
+
+    // True if the request was sent and the reply is not the array's, so the network or a proxy can still deliver it.
+    bool is_outcome_unknown() const {
+        long request_size = 0;
+        long http_status = 0;
+        curl_easy_getinfo(handle_, CURLINFO_REQUEST_SIZE, &request_size);
+        curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &http_status);
+        return request_size > 0 && (http_status < 200 || http_status >= 500) &&
+               !Json::parse(response_, nullptr, false).contains("error");
     }
 
     Result<std::string> get_result(CURLcode code) const {
@@ -178,10 +189,23 @@ Result<Json> AdminClient::call(const std::string& method, const std::string& pat
                 request.add_header(fmt::format("{}: {}", header, value->dump()));
         }
         const Result<std::string> response = request.perform(method, text);
+        if (method != "GET" && request.is_outcome_unknown()) {
+            return make_error(response.status().code(), "{}; the change may have been applied, {}",
+                              get_message(response.status()),
+                              expire_requests().ok() ? "and cannot apply later" : "or can apply within 30 s");
+        }
         if (!absl::IsAborted(response.status()) || std::chrono::steady_clock::now() > deadline)
             return parse_response(response, controller->url);
         std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()()) % max_delay);
     }
+}
+
+Status AdminClient::expire_requests() const {
+    const Result<StatusReply> controller = select_controller();
+    RETURN_IF_ERROR(controller.status());
+    return HttpRequest(endpoints_, controller->url + "/v1/requests/expire", kExpiryTimeout)
+        .perform("POST", format_body(nullptr))
+        .status();
 }
 
 Result<Json> AdminClient::call_node(const std::string& url, const std::string& method, const std::string& path,

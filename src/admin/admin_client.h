@@ -23,7 +23,8 @@ public:
     const AdminEndpoints& get_endpoints() const { return endpoints_; }
     // GET /v1/status from a controller that serves I/O or, if none does, from any that responds.
     Result<Json> get_status() const;
-    // Sends one request to the controller that get_status would choose, and returns the body or the API's error.
+    // Sends one request to the controller that get_status would choose, and returns the body or the API's error. A
+    // change without a reply is expired before this returns, if a controller responds.
     Result<Json> call(const std::string& method, const std::string& path, const Json& body = nullptr) const;
     // The same for the controller or drive at `url`.
     Result<Json> call_node(const std::string& url, const std::string& method, const std::string& path,
@@ -39,6 +40,7 @@ private:
         Json status;
     };
     Result<StatusReply> select_controller() const;
+    Status expire_requests() const;
 
     AdminEndpoints endpoints_;
 };

@@ -286,6 +286,16 @@ public:
         return Json::object();
     }
 
+    // Every request that is based on an earlier status then gets kAborted.
+    Result<Json> expire_requests(const ApiRequest& /*request*/) {
+        RETURN_IF_ERROR(run_local_command({}, absl::OkStatus));
+        const auto update = [](Catalog& catalog) {
+            catalog.min_base_version = catalog.version + 1;
+            return Status();
+        };
+        return make_empty_reply(controller_.update_catalog(update).status());
+    }
+
 private:
     Status run_local_command(const ApiRequest& request, absl::FunctionRef<Status()> command) {
         return fence_.run_command(request.base_status_id, std::chrono::steady_clock::now(), command);
@@ -423,6 +433,7 @@ constexpr Route kRecoveryRoutes[] = {
     {HttpMethod::kPost, "/v1/hosts/{name}/revoke", Precondition::kBaseVersion, &ControllerApi::set_grants<false>},
     {HttpMethod::kPatch, "/v1/hosts/{name}", Precondition::kBaseVersion, &ControllerApi::change_host},
     {HttpMethod::kPost, "/v1/nbd-sessions/clear", Precondition::kBaseVersion, &ControllerApi::clear_sessions},
+    {HttpMethod::kPost, "/v1/requests/expire", Precondition::kNone, &ControllerApi::expire_requests},
     {HttpMethod::kPost, "/v1/verifications", Precondition::kNone, &ControllerApi::start_verification},
     {HttpMethod::kPost, "/v1/array/adopt-bucket", Precondition::kBaseVersionAndStatus, &ControllerApi::adopt_bucket},
     {HttpMethod::kPost, "/v1/controller/drain", Precondition::kBaseStatus, &ControllerApi::set_draining<true>},

@@ -48,6 +48,9 @@ Status authorize_change(const AdminUser& user, std::string_view route, const Jso
         return make_error(StatusCode::kPermissionDenied, "token {} {}; use one with the administrator role", user.name,
                           reason);
     };
+    // Whoever may make a change may also expire it.
+    const bool can_change = user.role == AdminRole::kSnapshots || user.role == AdminRole::kFencing;
+    if (can_change && route == "POST /v1/requests/expire") return {};
     switch (user.role) {
         case AdminRole::kAdministrator:
             return {};

@@ -3,13 +3,14 @@
 import http.client
 import re
 import socket
+import socketserver
 import subprocess
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BINARY, CONTROLLERS, DRIVES, wait_until
+from harness import BINARY, CONTROLLERS, DRIVES, run_vdarray, wait_until
 from nvme_host import HOST_NQN, create_association, encode_write, receive_result
 
 
@@ -69,6 +70,36 @@ def test_an_abandoned_grant_that_is_delivered_after_its_revocation_is_discarded(
     response = deliver_request(cluster, delayed_request)
     assert cluster.run_json("host", "list") == expected_hosts
     assert response.startswith(b"HTTP/1.1 412")
+
+
+@pytest.mark.parametrize("proxy_reply", [b"", b"HTTP/1.1 504 Gateway Timeout\r\nContent-Length: 0\r\n\r\n"],
+                         ids=["closed", "gateway_timeout"])
+def test_a_change_without_a_reply_does_not_apply_after_its_command_has_failed(cluster, proxy_reply):
+    cluster.create_volumes("data")
+    cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
+    delayed_requests = []
+
+    class ProxyHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            request = read_request(self.request)
+            is_delayed = request.startswith(b"POST /v1/hosts/db/grant")
+            if is_delayed:
+                delayed_requests.append(request)
+            self.request.sendall(proxy_reply if is_delayed else deliver_request(cluster, request))
+
+    def try_expire_grant():
+        return "cannot apply later" in run_vdarray("host", "grant", "db", "data", *options, check=False).stderr
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), ProxyHandler) as proxy, ThreadPoolExecutor(1) as executor:
+        executor.submit(proxy.serve_forever)
+        url = "http://%s:%d" % proxy.server_address
+        options = ["--endpoint", url, "--token-file", cluster.directory / "admin.token"]
+        try:
+            wait_until(try_expire_grant, "the command expires its request", timeout=60)
+        finally:
+            proxy.shutdown()
+    assert deliver_request(cluster, delayed_requests[-1]).startswith((b"HTTP/1.1 412", b"HTTP/1.1 503"))
+    assert cluster.run_json("host", "list")[0]["volumes"] == []
 
 
 @pytest.mark.parametrize("reversal", ["resume", "restart"])

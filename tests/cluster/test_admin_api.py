@@ -21,7 +21,7 @@ from harness import CONTROLLERS, DRIVES, MIB, REPOSITORY, run_command, run_vdarr
 from recovery import set_config_values
 
 UNCONDITIONAL_CHANGES = {"createVolumes", "createSnapshot", "createToken", "cloneSnapshot", "cloneVolumeGroup",
-                         "addHost", "addHold", "startVerification", "loadSecret", "retireSecrets"}
+                         "addHost", "addHold", "startVerification", "loadSecret", "retireSecrets", "expireRequests"}
 REQUEST_BODIES = {
     "createVolumes": {"names": ["example"], "size_bytes": MIB, "group": "example"},
     "deleteSnapshots": {"snapshots": ["example@listed"]},

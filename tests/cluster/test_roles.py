@@ -20,8 +20,9 @@ GRANT_OPERATIONS = {("POST", "/v1/hosts/absent/grant"), ("POST", "/v1/hosts/abse
 ])
 def test_role_permits_only_its_operations(shared_cluster, role, expected_operations):
     token = create_token(shared_cluster, role, "--role", role)
-    assert expected_operations == {operation for operation in list_changing_operations(shared_cluster)
-                                   if send_request(shared_cluster, *operation, {}, token=token)[0] != 403}
+    permitted_operations = {operation for operation in list_changing_operations(shared_cluster)
+                            if send_request(shared_cluster, *operation, {}, token=token)[0] != 403}
+    assert permitted_operations == expected_operations | {("POST", "/v1/requests/expire")}
 
 
 def test_backup_and_fencing_tokens_grant_only_their_kind_of_export(shared_cluster):

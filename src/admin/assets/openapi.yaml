@@ -765,6 +765,13 @@ paths:
       summary: Start moving this controller's shards to its peer. Poll the status until its state is drained.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
+  /v1/requests/expire:
+    post:
+      operationId: expireRequests
+      summary: Refuse with 412 every request that is based on an earlier status. Send it after a change that got no reply.
+      description: Covers Base-Catalog-Version on both controllers, and Base-Status-Id on this one.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses: *empty_responses
   /v1/controller/resume:
     post:
       operationId: resumeController
