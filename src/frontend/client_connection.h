@@ -94,6 +94,7 @@ protected:
     ByteSpan get_unread_input() const { return unread_input_.get_span(); }
     bool should_pause_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
     size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
+    SendState get_send_state() const { return stream_->get_send_state(); }
     // True if so much output is queued that it is charged. on_output_drained follows.
     bool has_output_backlog() const { return stream_ && get_queued_output_size() > kDrainThreshold; }
 

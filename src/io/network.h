@@ -43,6 +43,12 @@ struct ReceiveState {
     bool has_peer_closed = false;
 };
 
+// Byte counts of the transport, so with TLS they include its records' overhead.
+struct SendState {
+    uint64_t written_size = 0;  // Excludes the queued output.
+    uint64_t acknowledged_size = 0;
+};
+
 // Destruction closes the stream and discards queued output.
 class Connection {
 public:
@@ -67,6 +73,8 @@ public:
     virtual bool try_truncate_output(size_t /*kept_size*/) { return false; }
     // The bytes that the peer has acknowledged plus those received, or 0 if unknown. May make a system call.
     virtual uint64_t count_transferred_bytes() const { return 0; }
+    // May make system calls.
+    virtual SendState get_send_state() const { return {}; }
     // Includes what has not been delivered yet. May make a system call. Any thread may call it before detach().
     virtual ReceiveState get_receive_state() const { return {}; }
     // Equals get_receive_state().has_peer_closed, but never waits for another thread's use of the socket.

@@ -1,8 +1,10 @@
 #include "io/socket.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
@@ -95,6 +97,16 @@ void set_tcp_options(int socket) {
 uint64_t count_transferred_socket_bytes(int socket) {
     const tcp_info info = query_tcp_info(socket);
     return info.tcpi_bytes_acked + info.tcpi_bytes_received;
+}
+
+SendState get_socket_send_state(int socket) {
+    // An acknowledgement can arrive between the two system calls.
+    for (uint64_t acknowledged_size = query_tcp_info(socket).tcpi_bytes_acked;;) {
+        int unacknowledged_size = 0;
+        ::ioctl(socket, SIOCOUTQ, &unacknowledged_size);
+        const uint64_t previous_size = std::exchange(acknowledged_size, query_tcp_info(socket).tcpi_bytes_acked);
+        if (acknowledged_size == previous_size) return {acknowledged_size + unacknowledged_size, acknowledged_size};
+    }
 }
 
 ReceiveState get_socket_receive_state(int socket) {

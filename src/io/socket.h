@@ -38,6 +38,7 @@ Status get_connect_status(int socket);
 
 // The bytes that the peer has acknowledged plus those received from it. 0 if `socket` is not a TCP socket.
 uint64_t count_transferred_socket_bytes(int socket);
+SendState get_socket_send_state(int socket);
 ReceiveState get_socket_receive_state(int socket);
 // The CPU that processed the latest incoming packet, which on loopback is the sender's. -1 if unknown.
 int get_incoming_cpu(int socket);

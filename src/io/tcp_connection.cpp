@@ -110,6 +110,8 @@ void TcpConnection::send_pages(std::span<const Buffer> buffers) {
 
 uint64_t TcpConnection::count_transferred_bytes() const { return count_transferred_socket_bytes(stream_.socket.get()); }
 
+SendState TcpConnection::get_send_state() const { return get_socket_send_state(stream_.socket.get()); }
+
 ReceiveState TcpConnection::get_receive_state() const { return get_socket_receive_state(stream_.socket.get()); }
 
 bool TcpConnection::is_closed_by_peer() const {

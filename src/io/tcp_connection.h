@@ -40,6 +40,7 @@ public:
     size_t get_queued_bytes() const override { return stream_.output.get_size(); }
     size_t get_sending_size() const override { return sending_size_; }
     uint64_t count_transferred_bytes() const override;
+    SendState get_send_state() const override;
     ReceiveState get_receive_state() const override;
     bool is_closed_by_peer() const override;
     void enable_arrival_times() override;

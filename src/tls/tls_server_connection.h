@@ -39,6 +39,7 @@ public:
     void mark_output_as_bulk() override { transport_->mark_output_as_bulk(); }
     size_t get_sending_size() const override { return transport_->get_queued_bytes(); }
     bool try_truncate_output(size_t kept_size) override;
+    SendState get_send_state() const override { return transport_->get_send_state(); }
     ReceiveState get_receive_state() const override { return transport_->get_receive_state(); }
     bool is_closed_by_peer() const override { return transport_->is_closed_by_peer(); }
     void enable_arrival_times() override { transport_->enable_arrival_times(); }

@@ -53,7 +53,7 @@ def test_a_retry_on_an_older_connection_fences_the_write_that_is_delayed_on_a_ne
         old_handle.pwrite(NEW_DATA, 0)
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/exclusive-nbd-hosts.md")
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/delayed-first-nbd-write.md")
 def test_a_retry_on_the_current_writer_fences_the_delayed_first_write_of_a_newer_connection(granted_cluster):
     old_handle = connect_host(granted_cluster, "data")
     old_handle.pwrite(OLD_DATA, 0)

@@ -50,6 +50,7 @@ public:
     void send_copy(ByteSpan bytes) override { get_socket().queue_output(bytes); }
     void send_buffer(Buffer buffer) override { get_socket().queue_output(buffer.get_span()); }
     size_t get_queued_bytes() const override { return socket_->get_queued_size(); }
+    SendState get_send_state() const override { return socket_->send_state_; }
     void set_receive_paused(bool is_paused) override {
         if (std::exchange(get_socket().is_receive_paused_, is_paused) && !is_paused) socket_->schedule_delivery(0ns);
     }
@@ -133,6 +134,7 @@ void SimulatedSocket::send_output() {
         discard_consumed_prefix(peer_->input_, peer_->input_offset_);
         if (peer_->end_reason_.ok()) peer_->input_.insert(peer_->input_.end(), bytes.begin(), bytes.end());
         output_offset_ += size;
+        send_state_.written_size += size;
         discard_consumed_prefix(output_, output_offset_);
         if (peer_->end_reason_.ok()) peer_->receive_packet(size);
     }
@@ -230,6 +232,7 @@ void SimulatedSocket::collect_arrived_packets() {
     for (; !packets_.empty() && packets_.front().arrival_time <= limit && !packets_.front().is_blocked;
          packets_.pop_front()) {
         arrived_size_ += packets_.front().size;
+        peer_->send_state_.acknowledged_size += packets_.front().size;
         has_end_arrived_ |= packets_.front().size == 0;
     }
 }

@@ -121,6 +121,7 @@ private:
     Bytes input_;
     size_t input_offset_ = 0;
     size_t arrived_size_ = 0;
+    SendState send_state_;
     std::deque<Packet> packets_;
     Status end_reason_;  // Not OK once the end of the stream is in flight.
 

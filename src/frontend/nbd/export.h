@@ -35,6 +35,7 @@ using MetaContext = std::optional<VolumeDataset>;
 struct ExclusiveWriter {
     uint64_t association = 0;
     uint64_t previous_association = 0;  // The entry of Host::nbd_writers that its handshake read.
+    bool has_written = false;
 };
 
 // The outcome of a negotiation.

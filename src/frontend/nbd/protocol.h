@@ -144,6 +144,7 @@ static_assert(sizeof(SimpleReply) == 16);
 constexpr uint16_t kChunkDone = 1 << 0;
 
 enum class ChunkType : uint16_t {
+    kNone = 0,
     kOffsetData = 1,       // Data: 64-bit offset, bytes.
     kBlockStatus = 5,      // Data: 32-bit context id, BlockDescriptor list.
     kError = 1 << 15 | 1,  // Data: ErrorChunk.

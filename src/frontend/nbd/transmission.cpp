@@ -7,6 +7,7 @@
 #include "frontend/nbd/connection_recorder.h"
 #include "frontend/nbd/deleted_export.h"
 #include "frontend/nbd/protocol.h"
+#include "frontend/nbd/reply_probe.h"
 #include "frontend/nbd/request_scanner.h"
 #include "frontend/nbd/writer_fence.h"
 #include "io/async.h"
@@ -19,9 +20,8 @@ constexpr unsigned kContextIndexShift = 8;
 // This many reads can wait for memory without holding the later requests of their connection.
 constexpr size_t kMaxWaitingReadCount = 256;
 constexpr size_t kMaxOvertakingReadCount = 64;  // That pass the oldest waiting read.
-// All simple replies begin with the same magic and three zero bytes of the error.
-constexpr size_t kMaxProbeCount = 7;
-constexpr Duration kFirstProbeDelay = 1s;  // Doubles with each probe.
+constexpr Duration kFirstProbeDelay = 1s;       // Doubles with each probe.
+constexpr Duration kMaxAcknowledgementPollInterval = 16ms;
 constexpr Duration kMoveTimeout = 1500ms;  // For the started requests to end before a change of worker.
 constexpr Duration kMoveRetryInterval = 30s;
 // A revocation can end a structured read reply only between two chunks.
@@ -113,7 +113,7 @@ private:
         if (!has_output_backlog()) return true;
         const size_t queued_size = get_queued_output_size();
         if (!is_open() || !try_truncate_output(kMaxOutputSizeAfterRevocation)) return false;
-        if (get_queued_output_size() < queued_size) probe_count_ = 0;  // The probes were the last bytes.
+        if (get_queued_output_size() < queued_size) probe_ = {};  // The probes were the last bytes.
         return true;
     }
 
@@ -143,7 +143,26 @@ private:
 
     void start_proof() override { spawn(confirm_writer()); }
 
+    // A client that has requested a disconnection has abandoned no write, and can close without reading its replies.
+    bool needs_liveness_proof() const {
+        const std::optional<ExclusiveWriter>& writer = export_.exclusive_writer;
+        return is_open() && writer && writer->previous_association != 0 && !writer->has_written &&
+               !get_close_monitor()->is_disconnect_requested();
+    }
+
+    // Returns once the client has acknowledged a byte that was sent after this call, or the connection has closed.
+    Task<> wait_for_acknowledgement() {
+        const uint64_t written_size = get_send_state().written_size;
+        if (request_count_ == 0 || !try_send_probe(export_.has_structured_replies))
+            co_return close_with_reason("its first write cannot replace the host's previous writer");
+        for (Duration interval = 1ms; needs_liveness_proof() && get_send_state().acknowledged_size <= written_size;
+             interval = std::min(2 * interval, kMaxAcknowledgementPollInterval))
+            co_await sleep_for(interval);
+    }
+
     Task<> confirm_writer() {
+        if (needs_liveness_proof()) co_await wait_for_acknowledgement();
+        if (!is_open()) co_return complete_proof();
         while (true) {
             const CatalogSnapshot catalog = co_await wait_for_catalog();
             Status status = check_export(*catalog, export_);
@@ -190,26 +209,41 @@ private:
     }
 
     void start_probe_timer() {
-        probe_timer_.start(kFirstProbeDelay * (1 << probe_count_), [this] { send_probe(); });
+        probe_timer_.start(kFirstProbeDelay * (1 << probe_.get_sent_size()), [this] { probe_paused_client(); });
     }
 
-    // A client's close cannot pass its unsent requests, but its kernel answers new data with a reset. So this sends one
-    // byte of the next reply early. A request with a structured reply waits until that reply is complete.
-    void send_probe() {
-        if (!is_open() || !is_header_waiting_ || probe_count_ == kMaxProbeCount) return;
+    // A client's close cannot pass its unsent requests. After a simple probe, a request with a structured reply waits
+    // until the next reply is complete.
+    void probe_paused_client() {
+        if (!is_open() || !is_header_waiting_) return;
         check_receive_state();
-        if (request_count_ > 0 && structured_request_count_ == 0 && !has_peer_closed())
-            send_bytes(get_object_bytes(SimpleReply{}).subspan(probe_count_++, 1));
-        start_probe_timer();
+        const bool should_probe = request_count_ > 0 && structured_request_count_ == 0 && !has_peer_closed();
+        if (!should_probe || try_send_probe(/*is_structured=*/false)) start_probe_timer();
     }
 
-    void send_simple_reply(const SimpleReply& reply) {
-        send_bytes(get_object_bytes(reply).subspan(probe_count_));
-        if (std::exchange(probe_count_, 0) == 0) return;
+    bool try_send_probe(bool is_structured) {
+        const std::optional<uint8_t> byte = probe_.take_next_byte(is_structured);
+        if (byte) send_object(*byte);
+        return byte.has_value();
+    }
+
+    void send_reply_header(const auto& header) {
+        const size_t sent_size = probe_.get_sent_size();
+        send_bytes(get_object_bytes(header).subspan(sent_size));
+        if (sent_size == 0) return;
+        probe_ = {};
         probe_timer_.start(0ns, [this] {
             start_probe_timer();
             on_budget_available();
         });
+    }
+
+    // Any command can have a structured reply, which it needs after a structured probe.
+    void send_simple_reply(const SimpleReply& reply) {
+        if (!probe_.is_structured_reply_started()) return send_reply_header(reply);
+        if (reply.error == Error::kNone)
+            return send_reply_header(StructuredReply{.type = ChunkType::kNone, .cookie = reply.cookie});
+        send_chunk_start(reply.cookie, ChunkType::kError, ErrorChunk{.error = reply.error}, 0);
     }
 
     void on_budget_available() override {
@@ -256,7 +290,7 @@ private:
     }
 
     bool try_start_request() {
-        if (probe_count_ > 0 && export_.has_structured_replies && is_data_requested()) return false;
+        if (probe_.is_simple_reply_started() && export_.has_structured_replies && is_data_requested()) return false;
         if (header_.command == Command::kRead && error_ == Error::kNone) return try_start_read();
         if (!try_reserve(reservation_)) return false;
         ++request_count_;
@@ -329,6 +363,7 @@ private:
                 return submit_block_status({request.io, request.tag, next_detail});
             }
         } else {
+            if (export_.exclusive_writer) export_.exclusive_writer->has_written = true;
             send_simple_reply({.cookie = request.tag});
         }
         finish_request(make_reservation(request.io));
@@ -424,7 +459,7 @@ private:
 
     void send_chunk_start(uint64_t cookie, ChunkType type, const auto& fields, size_t remaining_size,
                           uint16_t flags = kChunkDone) {
-        send_object(
+        send_reply_header(
             StructuredReply{.flags = flags, .type = type, .cookie = cookie, .length = sizeof(fields) + remaining_size});
         send_object(fields);
     }
@@ -441,7 +476,7 @@ private:
     std::list<ClientRequest> waiting_reads_;  // For memory. They count as started.
     size_t overtaking_read_count_ = 0;
     size_t structured_request_count_ = 0;  // The started requests whose reply is structured.
-    size_t probe_count_ = 0;               // The bytes of the next reply that are already sent.
+    ReplyProbe probe_;
     Timer probe_timer_{get_pool().get_executor()};
     Timer move_timer_{get_pool().get_executor()};
 

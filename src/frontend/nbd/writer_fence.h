@@ -3,6 +3,9 @@
 // The shard's owner demands a proof whenever the host's writing connection changes (data_path/writer_table.h). The
 // proof is that Host::nbd_writers names the connection. A fenced connection can still read, and closes at its next
 // write.
+//
+// A connection that replaces a writer also proves that its client has not shut it down (reply_probe.h). Its write can
+// be one that the network delayed, and that the client has retried through that writer.
 #pragma once
 
 #include "frontend/nbd/export.h"

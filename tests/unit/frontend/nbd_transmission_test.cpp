@@ -178,6 +178,52 @@ TEST_F(NbdTransmissionTest, NoProbePrecedesAReplyThatCanBeStructured) {
     EXPECT_FALSE(client.stream.wait_for_input(10s));
 }
 
+TEST_F(NbdTransmissionTest, AbandonedFirstWriteDoesNotOverwriteItsRetryOnThePreviousWriter) {
+    array.is_requiring_proofs = true;
+    const Bytes newer_block = make_random_bytes(kBlockSize, 2);
+    TestClient& writer = open_client();
+    ASSERT_EQ(writer.write_data(0, block), Error::kNone);
+    array.is_pausing_requests = true;
+    open_client().send_request(Command::kWrite, 0, kBlockSize, block);
+    ASSERT_TRUE(simulation.run_until([&] { return !array.paused_submissions.empty(); }));
+    array.is_pausing_requests = false;
+    ASSERT_EQ(writer.write_data(0, newer_block), Error::kNone);
+    // The delayed write reaches the shard before the end of its stream reaches the controller.
+    simulation.get_network().block_link("test", process.get_host());
+    clients.pop_back();
+    array.resume_requests();
+    simulation.run_for(1s);
+    simulation.get_network().unblock_link("test", process.get_host());
+    simulation.run_for(1s);
+    EXPECT_EQ(read_volume(0, kBlockSize), newer_block);
+    EXPECT_EQ(writer.write_data(0, block), Error::kNone);
+}
+
+TEST_F(NbdTransmissionTest, ProbeOfAFirstWriteHoldsNoStructuredRead) {
+    array.is_requiring_proofs = true;
+    ASSERT_EQ(open_client().write_data(0, block), Error::kNone);
+    for (const bool has_read : {false, true}) {
+        TestClient& client = connect_client();
+        client.exchange_option(Option::kStructuredReply);
+        ASSERT_EQ(client.open_export("data"), OptionReply::kAck);
+        array.is_catalog_available = false;
+        client.send_request(Command::kWrite, 0, kBlockSize, block);
+        ASSERT_TRUE(client.stream.wait_for_input());
+        if (has_read) {
+            client.send_request(Command::kRead, kMiB, kBlockSize);
+            const auto header = client.stream.receive_object<StructuredReply>();
+            EXPECT_EQ(header.magic, kStructuredReplyMagic);
+            EXPECT_EQ(header.type, ChunkType::kOffsetData);
+            client.stream.receive_bytes(header.length);
+        }
+        array.is_catalog_available = true;
+        const Bytes expected = has_read ? copy_bytes(get_object_bytes(SimpleReply{.cookie = 1}))
+                                        : copy_bytes(get_object_bytes(StructuredReply{.cookie = 1}));
+        EXPECT_EQ(client.stream.receive_bytes(expected.size()), expected);
+        EXPECT_EQ(client.write_data(0, block), Error::kNone);
+    }
+}
+
 TEST_F(NbdTransmissionTest, ASlowRequestPostponesTheChangeOfWorkerAndHoldsNoLaterRequest) {
     TestClient& client = open_client();
     array.is_pausing_requests = true;
