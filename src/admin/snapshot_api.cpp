@@ -15,6 +15,7 @@
 #include "catalog/volume_edits.h"
 #include "common/error_code.h"
 #include "common/unix_time.h"
+#include "controller/control_plane/snapshot_name_reuse.h"
 #include "controller/pool_status.h"
 
 namespace vdarray {
@@ -380,13 +381,21 @@ Json describe_snapshots(BlockingController& controller, const Catalog& catalog, 
 Result<CatalogSnapshot> wait_for_snapshot(BlockingController& controller, CatalogSnapshot catalog, VolumeId volume,
                                           const std::string& name) {
     const auto deadline = std::chrono::steady_clock::now() + kWaitTimeout;
+    bool needs_bucket = false;
     while (const Snapshot* snapshot = find_requested_snapshot(*catalog, volume, name)) {
         if (snapshot->is_active()) return catalog;
+        needs_bucket = can_name_be_ambiguous(*catalog, *snapshot);
         if (std::chrono::steady_clock::now() > deadline) {
             return make_error(StatusCode::kUnavailable,
                               "snapshot {} is still pending; check `vdarray status` and `vdarray snapshot list`", name);
         }
         catalog = controller.call([&](ControllerNode& node) { return node.wait_for_newer_catalog(catalog->version); });
+    }
+    if (needs_bucket) {
+        return make_error(StatusCode::kUnavailable,
+                          "snapshot {} was not taken within {} s; the reuse of a name needs the bucket, and volumes "
+                          "that accept writes; choose a new name, or see `vdarray status`",
+                          name, kSnapshotTimeout / 1s);
     }
     return make_error(StatusCode::kUnavailable,
                       "snapshot {} was not taken, because one of its volumes accepted no writes for {} s; see "

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "format/object_keys.h"
+#include "format/restore_point_manifest.h"
 #include "simulation/random_faults.h"
 #include "simulation/runner.h"
 
@@ -33,6 +34,14 @@ bool have_different_workers(const ShardStatus& first, const ShardStatus& second)
     return first.worker != second.worker;
 }
 bool have_different_owners(const ShardStatus& first, const ShardStatus& second) { return first.owner != second.owner; }
+
+// Empty if `is_separated` holds for shards 0 and 4.
+const char* describe_separation(Scenario& scenario, SeparationPredicate is_separated) {
+    const std::vector<ShardStatus> shards = scenario.get_status(0).value().shards;
+    return shards[0].owner && shards[4].owner && is_separated(shards[0], shards[4])
+               ? ""
+               : "shards 0 and 4 have not been separated";
+}
 
 // Loads shards 0 and 4 until `is_separated` holds for them, or until `deadline`. Returns the time.
 Duration run_until_moved(Scenario& scenario, SeparationPredicate is_separated, Duration deadline) {
@@ -102,6 +111,35 @@ TEST(BalanceTest, TakeoverKeepsBusyShardsOnSeparateWorkers) {
     EXPECT_EQ(run_seed(1, {schedule, configure}).violation, std::nullopt);
 }
 
+// A move would abandon the marker of the restore point, which here waits for the upload of its manifest.
+void check_moves_wait_for_restore_point(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated) {
+    const auto schedule = [&](Scenario& scenario) {
+        RunContext& context = scenario.context;
+        scenario.expect_recovery();
+        context.wait_for(5s);
+        auto& denials = context.simulation.get_bucket().faults.denials;
+        denials = {{.operation = ObjectOperation::kPut,
+                    .prefix = get_restore_points_prefix(scenario.array_id),
+                    .is_silent = true}};
+        ASSERT_TRUE(context.try_run_task(scenario.admin.create_volume(), 10s));
+        context.wait_for(300ms);
+        const Duration deadline = context.get_time() + 4s;
+        EXPECT_GE(run_until_moved(scenario, is_separated, deadline) / 1ms, deadline / 1ms);
+
+        denials.clear();
+        scenario.expect_within("balance", 2min, [&] { return describe_separation(scenario, is_separated); });
+    };
+    EXPECT_EQ(run_seed(1, {schedule, configure}).violation, std::nullopt);
+}
+
+TEST(BalanceTest, ShardKeepsItsWorkerUntilTheRestorePointIsPublished) {
+    check_moves_wait_for_restore_point(configure_balancing, have_different_workers);
+}
+
+TEST(BalanceTest, ShardKeepsItsControllerUntilTheRestorePointIsPublished) {
+    check_moves_wait_for_restore_point(configure_multipath_balancing, have_different_owners);
+}
+
 // A move would restart the hold, which here waits for the upload of its manifest.
 void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated,
                                bool needs_failback) {
@@ -121,13 +159,7 @@ void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, Sepa
         EXPECT_TRUE(context.wait_until([&] { return hold.get_task_count() == 0; }, 30s));
         // The denial has also caused a hand-over, and a move between controllers waits for the failback.
         if (needs_failback) scenario.expect_recovery();
-        const auto are_separated = [&] {
-            const std::vector<ShardStatus> shards = scenario.get_status(0).value().shards;
-            return shards[0].owner && shards[4].owner && is_separated(shards[0], shards[4])
-                       ? ""
-                       : "shards 0 and 4 have not been separated";
-        };
-        scenario.expect_within("balance", 10s, are_separated);
+        scenario.expect_within("balance", 10s, [&] { return describe_separation(scenario, is_separated); });
     };
     EXPECT_EQ(run_seed(1, {schedule, configure}).violation, std::nullopt);
 }

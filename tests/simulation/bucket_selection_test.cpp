@@ -282,12 +282,17 @@ public:
         return deleted_id;
     }
 
-    void create_snapshot() {
+    bool try_to_create_snapshot(const std::string& name) {
         update_catalog([&](Catalog& catalog) {
-            return request_snapshot(catalog, "daily", {catalog.find_volume("blank")->id}, get_time_ms());
+            return request_snapshot(catalog, name, {catalog.find_volume("blank")->id}, get_time_ms());
         });
-        ASSERT_TRUE(
-            context.wait_until([&] { return array.get_catalog()->find_snapshot("blank@daily").has_value(); }, 1min));
+        return context.wait_until([&] { return array.get_catalog()->find_snapshot("blank@" + name).has_value(); }, 20s);
+    }
+
+    void create_snapshot() { ASSERT_TRUE(try_to_create_snapshot("daily")); }
+
+    void delete_daily_snapshot() {
+        update_catalog([](Catalog& catalog) { return delete_snapshot(catalog, "blank@daily"); });
     }
 };
 
@@ -326,19 +331,34 @@ TEST_F(ExportNameTest, ReusedSnapshotNameNeverGivesThePreviousSnapshot) {
 TEST_F(ExportNameTest, ExportRightAfterTheReuseOfASnapshotNameWaitsForThatSnapshot) {
     create_snapshot();
     context.wait_for(10s);
-    // The copy of the catalog is late, but not by more than a slow upload takes.
     bucket.faults.denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_array_prefix(array_id)});
     Timer timer(context.client.executor);
-    timer.start(500ms, [this] { bucket.faults.denials.clear(); });
+    timer.start(4s, [this] { bucket.faults.denials.clear(); });
     replace_volume(2 * kMiB);
     create_snapshot();
     EXPECT_EQ(try_to_export({"blank@daily"}).value().size_bytes, 2 * kMiB);
 }
 
-TEST_F(ExportNameTest, SnapshotNameCanBeReusedInABucketOutage) {
+TEST_F(ExportNameTest, OnlyASnapshotWhoseNameTheBucketStillHasIsRefusedInAnOutage) {
     create_snapshot();
+    context.wait_for(10s);
     bucket.faults.is_unreachable = true;
+    delete_daily_snapshot();
+    EXPECT_FALSE(try_to_create_snapshot("daily"));
+    EXPECT_TRUE(try_to_create_snapshot("weekly"));
     replace_volume(2 * kMiB);
+    EXPECT_FALSE(try_to_create_snapshot("weekly"));
+    bucket.faults.is_unreachable = false;
+    context.wait_for(20s);
+    create_snapshot();
+    EXPECT_EQ(try_to_export({"blank@daily"}).value().size_bytes, 2 * kMiB);
+}
+
+TEST_F(ExportNameTest, SnapshotNameCanBeReusedInAnOutageThatFollowsItsDeletion) {
+    create_snapshot();
+    delete_daily_snapshot();
+    context.wait_for(10s);
+    bucket.faults.is_unreachable = true;
     create_snapshot();
 }
 

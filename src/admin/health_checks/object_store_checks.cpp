@@ -8,7 +8,9 @@ namespace vdarray {
 namespace {
 
 // Beyond store.flush_age, for the flush itself and the upload of the manifest.
-constexpr Duration kRestorePointMargin = 15s;
+constexpr Duration kRestorePointMargin = 5s;
+// What docs/guarantees.md promises with the default settings. A shorter store.flush_age does not lower the limit.
+constexpr Duration kMinStaleAge = 10s;
 
 struct NodeAccess {
     std::string_view name;
@@ -97,14 +99,15 @@ void check_restore_point(HealthAssessment& assessment) {
     // A restore point for a catalog change waits for the flush of earlier writes.
     const bool needs_flush = std::ranges::any_of(assessment.status.shards,
                                                  [](const ShardStatus& shard) { return shard.restore_point_age > 0s; });
-    report.is_restore_point_stale =
-        report.restore_point_age > (needs_flush ? assessment.config.store.flush_age : 0s) + kRestorePointMargin;
+    const Duration flush_age = needs_flush ? assessment.config.store.flush_age : 0s;
+    report.is_restore_point_stale = report.restore_point_age > std::max(kMinStaleAge, flush_age + kRestorePointMargin);
     if (!report.is_restore_point_stale) return;
     assessment.add_problem(
         Health::kDegraded,
         fmt::format("the restore point is stale: a restore would lack changes of the last {} s",
                     report.restore_point_age / 1s),
-        "Resolve the other problems, or reduce the write load. Until then the log devices hold the only copies.");
+        "Resolve the other problems, check the latency of the bucket, or reduce the write load. Until then the log "
+        "devices hold the only copies.");
 }
 
 }  // namespace

@@ -47,7 +47,8 @@ Task<> ControlService::run_balancing() {
         const std::optional<ControllerReport>& peer_report = components_.collector.get_peer_report();
         if (peer_report) components_.placement.follow_peer_homes(peer_report->shards);
         Leadership* leadership = coordinator_.get_leadership();
-        if (leadership == nullptr || !peer_report) continue;
+        // A move would abandon the marker of that restore point.
+        if (leadership == nullptr || !peer_report || coordinator_.is_publishing_restore_point()) continue;
         std::vector<ShardStatus> shards = components_.collector.get_local_shards();
         shards.insert(shards.end(), peer_report->shards.begin(), peer_report->shards.end());
         leadership->balance_controllers(shards);

@@ -38,6 +38,7 @@ public:
     bool is_balanced() const { return leadership_ && leadership_->is_balanced() && (has_session() || !peer_state_); }
     const FailoverMonitor& get_failover_monitor() const { return failover_; }
     // Null unless this controller leads.
+    bool is_publishing_restore_point() const { return restore_points_ && restore_points_->is_publishing(); }
     Leadership* get_leadership() { return leadership_ ? &*leadership_ : nullptr; }
     // Absent unless this controller owns the catalog, or has failed to acquire it.
     std::optional<ShardStatus> find_catalog_status() const;

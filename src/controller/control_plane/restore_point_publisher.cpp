@@ -63,8 +63,10 @@ Task<> RestorePointPublisher::run_publications() {
         const std::vector<MarkerReport> reports = co_await options_.markers.query_shards();
         advance_complete_time(reports, query_time_ms);
         if (is_restore_point_due(reports)) {
+            is_publishing_ = true;
             co_await publish_restore_point();
             co_await options_.markers.query_shards();
+            is_publishing_ = false;
         }
         co_await sleep_for(kPollInterval);
     }

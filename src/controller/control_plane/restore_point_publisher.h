@@ -22,6 +22,7 @@ public:
 
     // Returns once a restore point is published whose instant follows this call.
     Task<> request_restore_point();
+    bool is_publishing() const { return is_publishing_; }
     // True while the bucket is known or suspected to lack a valid manifest of the last restore point.
     bool is_manifest_absent() const { return manifest_state_ != ManifestState::kValid || is_check_requested(); }
     // True while `array verify` should wait for the check or the replacement of the manifest.
@@ -66,6 +67,7 @@ private:
     uint64_t checked_request_count_ = 0;  // See RootBackup::get_verification_request_count.
     std::vector<RestorePointKey> foreign_keys_;
     std::vector<uint64_t> repaired_object_counts_;  // By drive index.
+    bool is_publishing_ = false;
     uint64_t request_number_ = 0;
     uint64_t completed_request_number_ = 0;
     Condition published_;

@@ -5,6 +5,27 @@
 #include <bitset>
 
 namespace vdarray {
+namespace {
+
+constexpr Duration kMarkerPollInterval = 10ms;  // Consecutive restore points are at least 100 ms apart.
+constexpr Duration kMarkerTimeout = 10s;
+
+Task<> wait_until_no_marker(Worker& worker, ShardId shard) {
+    while (const ShardOwner* owner = worker.get_shards().find_owner(shard)) {
+        if (!owner->has_pending_marker()) break;
+        co_await sleep_for(kMarkerPollInterval);
+    }
+}
+
+// A change of owner would abandon the shard's marker, and so restart the restore point of the whole array. The flush
+// follows the first wait, which can be long, so that the next owner has little to replay. Gives false after a timeout.
+Task<bool> prepare_move(Worker& worker, ShardId shard, Duration flush_timeout) {
+    if (!co_await await_with_timeout(wait_until_no_marker(worker, shard), kMarkerTimeout)) co_return false;
+    if (!co_await await_with_timeout(worker.get_shards().flush(shard), flush_timeout)) co_return false;
+    co_return (co_await await_with_timeout(wait_until_no_marker(worker, shard), kMarkerTimeout)).has_value();
+}
+
+}  // namespace
 
 ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers)
     : context_(context),
@@ -109,10 +130,11 @@ Task<> ShardPlacement::move_shard(ShardId shard, size_t target_index, size_t dri
     Worker& target = *context_.workers[target_index];
     target.get_tasks().get_executor().post(
         [&target, drive_group = state.log_drive_group] { target.get_shards().connect_drives(drive_group); });
-    const std::optional<Unit> flushed = co_await await_with_timeout(
-        run_task_on(source.get_tasks(), [&source, shard] { return source.get_shards().flush(shard); }),
-        context_.config.array.failure_timeout);
-    if (!flushed || !state.view) co_return;
+    const auto prepare = [&source, shard, flush_timeout = context_.config.array.failure_timeout] {
+        return prepare_move(source, shard, flush_timeout);
+    };
+    const bool is_prepared = co_await run_task_on(source.get_tasks(), prepare);
+    if (!is_prepared || !state.view) co_return;
 
     spdlog::info("shard {}: moving from worker {} to worker {} for balance", shard, state.home, target_index);
     state.is_in_transit = true;

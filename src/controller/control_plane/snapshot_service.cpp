@@ -75,7 +75,6 @@ public:
           catalog_(catalog),
           workers_(workers),
           collector_(collector),
-          name_reuse_(executor, catalog),
           first_unused_generation_(catalog.get_snapshot()->branches.next_generation) {}
 
     Task<> run_rounds() {
@@ -100,7 +99,7 @@ private:
     using RequestKey = std::tuple<std::string, VolumeId, uint64_t>;
     struct Progress {
         Instant deadline;
-        SnapshotNameReuse::CopyWait copy_wait;
+        uint64_t min_copied_revision = 0;  // Of the catalog's root. See can_name_be_ambiguous.
         int failure_count = 0;
         Status last_error;
     };
@@ -118,7 +117,7 @@ private:
             progress_.insert(previous.extract(make_key(snapshot)));
             if (progress_.contains(make_key(snapshot))) continue;
             progress_[make_key(snapshot)] = {executor_.get_time() + kSnapshotTimeout,
-                                             name_reuse_.record_request(snapshot)};
+                                             catalog_.get_log()->get_root().revision};
         }
         return snapshots;
     }
@@ -138,7 +137,12 @@ private:
             co_return std::nullopt;
         }
         if (snapshot.generation < first_unused_generation_) co_return BarrierResult{BarrierOutcome::kRetry};
-        if (has_round_failed_ || !name_reuse_.is_wait_over(progress.copy_wait)) co_return std::nullopt;
+        if (has_round_failed_) co_return std::nullopt;
+        if (catalog_.get_log()->get_backup().get_copied_revision() < progress.min_copied_revision &&
+            can_name_be_ambiguous(catalog, snapshot)) {
+            progress.last_error = absl::UnavailableError("its name is reused, and the bucket lacks the catalog");
+            co_return std::nullopt;
+        }
         // After its marker, an owner that lacks the rollback would admit writes that neither branch keeps.
         if (snapshot.state == SnapshotState::kPendingUndo) {
             Task<> enforcement = workers_.enforce_catalog({shards.begin(), shards.end()}, catalog.version);
@@ -184,7 +188,6 @@ private:
     CatalogService& catalog_;
     const WorkerPool& workers_;
     const StatusCollector& collector_;
-    SnapshotNameReuse name_reuse_;
     Generation first_unused_generation_;  // An earlier leader may have used any that it allocated.
     std::map<RequestKey, Progress> progress_;
     bool has_round_failed_ =

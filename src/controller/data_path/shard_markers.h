@@ -32,6 +32,8 @@ public:
     // Precedes each deletion of segments.
     Task<> find_restore_points();
     bool is_segment_retained(const SegmentId& segment) const;
+    // True from the order of a marker until its restore point is published, or its hold is no longer pending.
+    bool has_pending_marker() const { return !markers_.empty(); }
 
 private:
     struct Marker {

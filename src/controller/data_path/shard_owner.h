@@ -66,6 +66,7 @@ public:
     }
     // Called when Options::catalog has changed.
     void apply_catalog();
+    bool has_pending_marker() const { return markers_->has_pending_marker(); }
     MarkerReport serve_marker_request(const MarkerRequest& request) {
         return markers_->serve_request(request, log_.get_queue().get_last_sequence());
     }

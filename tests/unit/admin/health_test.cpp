@@ -352,6 +352,16 @@ TEST_F(HealthTest, WritesThatWaitAfterATakeoverAreAStallAtOnce) {
     EXPECT_EQ(get_report().health, Health::kStalled);
 }
 
+TEST_F(HealthTest, RestorePointOfOverTenSecondsIsNeverHealthy) {
+    for (ShardStatus* shard : {&status.catalog_shard, &status.shards[0]}) {
+        shard->restore_point_age = 10s;
+        EXPECT_EQ(get_report().health, Health::kHealthy);
+        shard->restore_point_age = 10s + 1ms;
+        EXPECT_EQ(get_report().health, Health::kDegraded);
+        shard->restore_point_age = 0s;
+    }
+}
+
 TEST_F(HealthTest, StaleRestorePointDegradesHealthUntilWritesWait) {
     status.shards[0].backpressure = 1;
     EXPECT_TRUE(get_report().problems.empty());
