@@ -2,6 +2,7 @@
 
 #include "admin/attachments.h"
 #include "admin/catalog_change.h"
+#include "admin/damaged_snapshots.h"
 #include "admin/label_api.h"
 #include "admin/snapshot_api.h"
 #include "admin/space_limit_api.h"
@@ -169,7 +170,7 @@ public:
     Result<Json> clone_snapshot(const ApiRequest& request) {
         const Result<CloneRequest> clone = read_clone_request(request.body);
         RETURN_IF_ERROR(clone.status());
-        RETURN_IF_ERROR(check_are_undamaged({clone->snapshot}));
+        RETURN_IF_ERROR(check_are_undamaged(controller_, {clone->snapshot}));
         const auto update = [clone](Catalog& catalog) {
             RETURN_IF_ERROR(check_clone_is_new(catalog, clone->snapshot, clone->name, clone->space_limits.quota_bytes,
                                                clone->labels));
@@ -210,7 +211,7 @@ public:
         RETURN_IF_ERROR(current_catalog.status());
         if (const auto names = list_volume_group_snapshots(**current_catalog, request.name, clone->snapshot);
             names.ok())
-            RETURN_IF_ERROR(check_are_undamaged(*names));
+            RETURN_IF_ERROR(check_are_undamaged(controller_, *names));
         const auto update = [volume_group = request.name, clone](Catalog& catalog) {
             RETURN_IF_ERROR(check_volume_group_clone_is_new(catalog, volume_group, clone->snapshot, clone->name,
                                                             clone->space_limits.quota_bytes, clone->labels));
@@ -326,30 +327,12 @@ public:
     }
 
 private:
-    // A branch of a damaged snapshot would serve other blocks than the snapshot had, without a read error.
-    Status check_are_undamaged(const std::vector<std::string>& snapshot_names) {
-        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
-        RETURN_IF_ERROR(catalog.status());
-        const ArrayStatus status = controller_.get_view().status;
-        for (const ShardStatus& shard : status.shards) {
-            for (const VolumeDataset dataset : shard.damaged_snapshots) {
-                const std::optional<Volume> snapshot = (*catalog)->find_snapshot(dataset);
-                if (!snapshot || std::ranges::count(snapshot_names, snapshot->name) == 0) continue;
-                return make_error(StatusCode::kFailedPrecondition,
-                                  "snapshot {0} was damaged by a forced takeover; use another one, and run "
-                                  "`vdarray snapshot delete {0}`",
-                                  snapshot->name);
-            }
-        }
-        return {};
-    }
-
     Result<Json> apply_rollback(const ApiRequest& request, const std::vector<std::string>& names) {
         Result<CatalogSnapshot> catalog = controller_.read_catalog();
         RETURN_IF_ERROR(catalog.status());
         const Result<RollbackScope> scope = get_rollback_scope(**catalog, names);
         RETURN_IF_ERROR(scope.status());
-        RETURN_IF_ERROR(check_are_undamaged(names));
+        RETURN_IF_ERROR(check_are_undamaged(controller_, names));
         if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller_, scope->volumes));
 
         const auto undo_name = std::make_shared<std::string>();

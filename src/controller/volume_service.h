@@ -27,6 +27,7 @@ enum class IoOperation : uint8_t {
     kPrepareMarker,
     kOrderMarker,
     kReleaseMarker,
+    kListDamagedSnapshots,  // From kSecondFeatureVersion.
 };
 
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.

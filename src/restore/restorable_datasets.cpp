@@ -5,6 +5,7 @@
 #include "catalog/snapshot_edits.h"
 #include "catalog/volume_deletion.h"
 #include "common/names.h"
+#include "controller/data_path/shard_datasets.h"
 #include "store/manifest.h"
 #include "store/version_tree.h"
 
@@ -22,12 +23,26 @@ std::map<VolumeId, Volume> collect_volumes(const Catalog& catalog) {
     return volumes;
 }
 
-bool is_head_freed(const Catalog& catalog, const Checkpoint& checkpoint, BranchId branch) {
-    if (checkpoint.catalog_version <= catalog.version || !checkpoint.retained_heads ||
-        !checkpoint.retained_heads->is_head_omitted(branch))
-        return false;
+// What one shard's checkpoint has of the catalog's datasets.
+struct RetainedDatasets {
+    RetainedSnapshotIndex snapshots;
+    RetainedHeads heads;  // Empty unless the checkpoint is later than the catalog.
+};
+
+std::vector<RetainedDatasets> read_retained_datasets(const Catalog& catalog, std::span<const Checkpoint> checkpoints) {
+    std::vector<RetainedDatasets> shards;
+    for (const Checkpoint& checkpoint : checkpoints) {
+        const bool has_later_heads = checkpoint.catalog_version > catalog.version && checkpoint.retained_heads;
+        shards.push_back({make_snapshot_index(checkpoint, catalog, shards.size()),
+                          has_later_heads ? checkpoint.retained_heads->unpack_branches() : RetainedHeads()});
+    }
+    return shards;
+}
+
+bool is_head_freed(const Catalog& catalog, const RetainedDatasets& retained, BranchId branch) {
+    if (!retained.heads.is_head_omitted(branch)) return false;
     // A rollback replaces a head with a snapshot.
-    return std::ranges::none_of(checkpoint.retained_snapshots.list_snapshots(), [&](VolumeDataset snapshot) {
+    return std::ranges::none_of(retained.snapshots.get_listed_snapshots(), [&](VolumeDataset snapshot) {
         return snapshot.branch == branch && snapshot.generation >= catalog.branches.next_generation;
     });
 }
@@ -102,6 +117,8 @@ void undelete_kept_snapshots(Catalog& catalog, HoldId id) {
 }
 
 OmittedDatasets remove_unrestorable_datasets(Catalog& catalog, std::span<const Checkpoint> checkpoints) {
+    catalog.version_tree = make_version_tree(catalog);
+    const std::vector<RetainedDatasets> retained = read_retained_datasets(catalog, checkpoints);
     finish_deletions(catalog);
     std::vector<Generation> shard_generations(checkpoints.size());
     std::ranges::transform(checkpoints, shard_generations.begin(), get_checkpoint_generation);
@@ -111,7 +128,7 @@ OmittedDatasets remove_unrestorable_datasets(Catalog& catalog, std::span<const C
         const auto is_restorable = [&](const SnapshotMember& member) {
             const ShardId shard = volumes.at(member.volume).shard;
             return snapshot.generation <= shard_generations[shard] &&
-                   !checkpoints[shard].retained_snapshots.is_snapshot_omitted({member.branch, snapshot.generation});
+                   !retained[shard].snapshots.is_snapshot_omitted({member.branch, snapshot.generation});
         };
         if (snapshot.is_active() && std::ranges::all_of(snapshot.members, is_restorable)) return;
         if (snapshot.is_active()) omitted.snapshot_names.push_back(snapshot.name);
@@ -120,7 +137,7 @@ OmittedDatasets remove_unrestorable_datasets(Catalog& catalog, std::span<const C
     });
     const std::set<VolumeId> redundant_clones = find_redundant_clones(catalog, shard_generations);
     for (const auto& [id, volume] : volumes) {
-        const bool is_freed = is_head_freed(catalog, checkpoints[volume.shard], volume.get_dataset().branch);
+        const bool is_freed = is_head_freed(catalog, retained[volume.shard], volume.get_dataset().branch);
         if (volume.is_deleting || (!is_freed && !redundant_clones.contains(id))) continue;
         if (is_freed) omitted.freed_volume_names.push_back(volume.name);
         omitted.volume_names.push_back(volume.name);

@@ -327,6 +327,37 @@ TEST(SnapshotServiceTest, NoRestorePointHasARollbackWithoutItsUndoSnapshot) {
     expect_no_violation({.steps = steps, .shard_count = 4, .drive_group_count = 2, .flush_age = 20ms});
 }
 
+TEST(CatalogServiceTest, OwnerListsMoreDamagedSnapshotsThanStatus) {
+    static constexpr size_t kDamagedCount = ShardRedundancy::kMaxReportedSnapshotCount + 1;
+    const auto steps = [](Script& script) {
+        const VolumeId id = create_volume(script, "source");
+        for (size_t index = 0; index <= kDamagedCount; ++index) take_snapshot(script, fmt::format("s{}", index), id);
+        const CatalogSnapshot earlier = read_catalog(script);
+        update_catalog(script, [](Catalog& catalog) {
+            Status status;
+            for (size_t index = 1; index <= kDamagedCount; ++index)
+                status.Update(delete_snapshot(catalog, fmt::format("s{}", index)));
+            return status;
+        });
+        script.wait_for(10s);
+        write_random_data(script, "source", 0, kMaxRecordPayload);
+        // As a forced takeover that accepts the earlier catalog.
+        const CatalogSnapshot catalog = update_catalog(script, [&](Catalog& updated) {
+            updated.snapshots = earlier->snapshots;
+            return Status();
+        });
+        const auto list_snapshots = [&](ControllerNode& node) {
+            return node.list_damaged_snapshots(catalog->volumes.at(id).shard, catalog->version);
+        };
+        for (SimulatedController& controller : script.scenario.array.controllers) {
+            const auto damaged = script.context.try_run_task(controller.call(list_snapshots), 20s).value().value();
+            ASSERT_EQ(damaged.value().size(), kDamagedCount);
+            EXPECT_EQ(damaged->front(), catalog->find_snapshot("source@s1")->get_dataset());
+        }
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
 TEST(CatalogServiceTest, RequestForVolumeContentsFailsBeforeTheFirstView) {
     const auto steps = [](Script& script) {
         const CatalogSnapshot catalog = read_catalog(script);

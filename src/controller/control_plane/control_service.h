@@ -39,6 +39,9 @@ public:
     auto is_volume_blank(Volume volume, uint64_t catalog_version) const {
         return components_.workers.is_volume_blank(std::move(volume), catalog_version);
     }
+    auto list_damaged_snapshots(ShardId shard, uint64_t catalog_version) const {
+        return components_.workers.list_damaged_snapshots(shard, catalog_version);
+    }
     auto get_snapshot_usage(ShardId shard) const { return components_.workers.get_snapshot_usage(shard); }
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) {
         return components_.registry.expand_array(std::move(drives));

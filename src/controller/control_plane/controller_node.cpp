@@ -82,6 +82,9 @@ public:
     Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) override {
         return service_->get_snapshot_usage(shard);
     }
+    Task<Result<std::vector<VolumeDataset>>> list_damaged_snapshots(ShardId shard, uint64_t catalog_version) override {
+        return service_->list_damaged_snapshots(shard, catalog_version);
+    }
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) override {
         return service_->expand_array(std::move(drives));
     }

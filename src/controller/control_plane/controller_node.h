@@ -53,6 +53,9 @@ public:
     virtual Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version) = 0;
     // Asks the owner of `shard`. Omits the snapshots without exclusive bytes.
     virtual Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) = 0;
+    // Asks the owner of `shard`. Ascending. Requires kSecondFeatureVersion.
+    virtual Task<Result<std::vector<VolumeDataset>>> list_damaged_snapshots(ShardId shard,
+                                                                            uint64_t catalog_version) = 0;
     // True if no block of `volume` has data, counting every write that was acknowledged before the call.
     virtual Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version) = 0;
     // `drives` lists the array's drives and then new ones, which must be running. Returns the number added.

@@ -69,6 +69,13 @@ public:
         return run_task_on(worker.get_tasks(), [&worker, shard] { return fetch_snapshot_usage(worker, shard); });
     }
 
+    Task<Result<std::vector<VolumeDataset>>> list_damaged_snapshots(ShardId shard, uint64_t catalog_version) const {
+        Worker& worker = *context_.workers.front();
+        return run_task_on(worker.get_tasks(), [&worker, shard, catalog_version] {
+            return fetch_damaged_snapshots(worker, shard, catalog_version);
+        });
+    }
+
     Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version) const {
         Worker& worker = *context_.workers.front();
         return run_task_on(worker.get_tasks(), [&worker, volume = std::move(volume), catalog_version] {

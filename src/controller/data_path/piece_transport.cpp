@@ -11,7 +11,7 @@ bool is_valid_request(const IoRequest& request) {
     const uint64_t max_length = request.operation == IoOperation::kWrite  ? kMaxRecordPayload
                                 : request.operation == IoOperation::kRead ? kMaxTransferSize
                                                                           : UINT64_MAX - request.offset;
-    return request.operation <= IoOperation::kReleaseMarker && request.length <= max_length &&
+    return request.operation <= IoOperation::kListDamagedSnapshots && request.length <= max_length &&
            request.offset % kSectorSize == 0 && request.length % kSectorSize == 0 &&
            request.data.size() == (request.operation == IoOperation::kWrite ? request.length : 0);
 }

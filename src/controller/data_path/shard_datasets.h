@@ -4,12 +4,16 @@
 #include <set>
 
 #include "catalog/catalog.h"
+#include "controller/data_path/retained_snapshot_index.h"
 #include "format/root.h"
 
 namespace vdarray {
 
+// Requires `catalog.version_tree`.
+RetainedSnapshotIndex make_snapshot_index(const Checkpoint& checkpoint, const Catalog& catalog, ShardId shard);
+
 // After a forced takeover, a snapshot is damaged if the log has lost its marker, or if the catalog predates its
-// deletion. So is a volume whose branch the shard no longer retains.
+// deletion. So is a volume whose branch the shard no longer retains, and each later snapshot of it.
 class ShardDatasets {
 public:
     ShardDatasets(const Root& root, const Catalog& catalog);
@@ -19,7 +23,8 @@ public:
 
     bool is_dataset_damaged(VolumeDataset dataset) const {
         if (dataset.is_head()) return damaged_heads_.contains(dataset.branch);
-        return unmarked_generations_.contains(dataset.generation) || retained_.is_snapshot_omitted(dataset);
+        return unmarked_generations_.contains(dataset.generation) || retained_->is_snapshot_omitted(dataset) ||
+               (dataset.generation >= retained_->get_generation_limit() && damaged_heads_.contains(dataset.branch));
     }
     const std::vector<VolumeDataset>& list_damaged_datasets(const Catalog& catalog) const;
     // Sets the retained datasets of `checkpoint`, in about `max_size` bytes at most.
@@ -27,7 +32,7 @@ public:
 
 private:
     const ShardId shard_;
-    RetainedSnapshots retained_;
+    std::shared_ptr<const RetainedSnapshotIndex> retained_;  // A local checkpoint copies this object.
     std::set<Generation> unmarked_generations_;  // Includes those of snapshots without a member in this shard.
     std::set<BranchId> damaged_heads_;
     mutable std::weak_ptr<const VersionTree> listed_tree_;

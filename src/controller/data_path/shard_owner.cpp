@@ -407,6 +407,12 @@ Task<> ShardOwner::serve_control_request(Piece piece) {
     IoResult result;
     if (request.operation == IoOperation::kGetSnapshotUsage) {
         result.data = Buffer::copy_from(encode(store_->get_snapshot_usages()));
+    } else if (request.operation == IoOperation::kListDamagedSnapshots) {
+        while (is_replaying_headers_ || catalog_->version < request.catalog_version)
+            co_await sleep_for(kAdmissionRetryInterval);
+        std::vector<VolumeDataset> snapshots = datasets_.list_damaged_datasets(*catalog_);
+        std::erase_if(snapshots, std::mem_fn(&VolumeDataset::is_head));
+        result.data = Buffer::copy_from(encode(PackedDatasets::pack_datasets(std::move(snapshots))));
     } else if (request.operation == IoOperation::kReleaseMarker) {
         if (!co_await barrier_.release_writes(generation)) result.status = IoStatus::kCancelled;
     } else if (!can_order_marker(generation) || !log_.describe_stall().empty()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/retained_datasets.h"
 #include "io/async.h"
 
 namespace vdarray {
@@ -64,6 +65,22 @@ Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& ser
         submit_request(service, {.operation = IoOperation::kGetSnapshotUsage, .shard = shard}), kReplyTimeout);
     if (!result) co_return make_error(StatusCode::kUnavailable, "shard {} does not answer", shard);
     co_return decode<std::vector<SnapshotUsage>>(result->data);
+}
+
+Task<Result<std::vector<VolumeDataset>>> fetch_damaged_snapshots(VolumeService& service, ShardId shard,
+                                                                 uint64_t catalog_version) {
+    const IoRequest request{
+        .operation = IoOperation::kListDamagedSnapshots, .shard = shard, .catalog_version = catalog_version};
+    const std::optional<IoResult> result =
+        co_await await_with_timeout(submit_request(service, request), kAllocationTimeout);
+    if (!result || result->status != IoStatus::kOk) {
+        co_return make_error(
+            StatusCode::kUnavailable,
+            "shard {} does not answer, so its snapshots cannot be checked for damage; see `vdarray status`", shard);
+    }
+    const Result<PackedDatasets> snapshots = decode<PackedDatasets>(result->data);
+    CO_RETURN_IF_ERROR(snapshots.status());
+    co_return snapshots->unpack_datasets();
 }
 
 Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version) {

@@ -19,6 +19,10 @@ Task<Status> run_snapshot_barrier(VolumeService& service, SnapshotBarrier barrie
 // Omits the snapshots without exclusive blocks.
 Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& service, ShardId shard);
 
+// Ascending. Requires kSecondFeatureVersion. See ShardDatasets.
+Task<Result<std::vector<VolumeDataset>>> fetch_damaged_snapshots(VolumeService& service, ShardId shard,
+                                                                 uint64_t catalog_version);
+
 // True if no block of `volume` has data. A clone has the blocks of its snapshot, and a lost block counts as data.
 Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version);
 
