@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "admin/node_log.h"
 #include "common/units.h"
 #include "io/cpu_affinity.h"
@@ -27,7 +29,7 @@ NodeProcess::NodeProcess(const Config& config, const std::filesystem::path& conf
                  format_cpu_list(node.foreground_cpus), format_cpu_list(node.background_cpus),
                  format_duration(*config.io.poll_duration), format_size(preallocated_memory));
     pin_current_thread(node.background_cpus, "the background threads");
-    if (const Status status = preallocate_heap(preallocated_memory); !status.ok()) exit_with_error(status);
+    heap_ = get_value_or_exit(reserve_heap(preallocated_memory));
     if (const Status status = check_bucket_access(config.object_store); !status.ok()) exit_with_error(status);
     admin_server_ = get_value_or_exit(HttpServer::create(config.admin, {node.host, node.admin_port}, config_path));
 }
@@ -117,6 +119,10 @@ Runtime NodeProcess::add_tls_threads(const NodeThread& thread) {
 
 void NodeProcess::run() {
     for (NodeThread& entry : threads_) entry.thread->start();
+    // On a new VM this takes over 10 s, in which the node must already serve.
+    std::thread([heap = heap_] {
+        if (const Status status = populate_heap(heap); !status.ok()) exit_with_error(status);
+    }).detach();
     exit_with_error(admin_server_->run());
 }
 

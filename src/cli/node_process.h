@@ -60,6 +60,7 @@ private:
 
     const Config& config_;
     const NodeConfig& node_;
+    MutableByteSpan heap_;
     Metrics metrics_;
     Metrics source_metrics_;  // Not exported, so that the object store metrics describe the array's own bucket.
     std::unique_ptr<HttpServer> admin_server_;

@@ -6,13 +6,12 @@
 
 namespace vdarray {
 
-Status allocate_in_parallel(size_t count, const std::function<Status(size_t index)>& allocate) {
-    constexpr size_t kThreadCount = 16;
+Status allocate_in_parallel(size_t count, const std::function<Status(size_t index)>& allocate, size_t thread_count) {
     std::vector<std::future<Status>> results;
-    results.reserve(kThreadCount);
-    for (size_t first_index = 0; first_index < std::min(count, kThreadCount); ++first_index) {
+    results.reserve(thread_count);
+    for (size_t first_index = 0; first_index < std::min(count, thread_count); ++first_index) {
         results.push_back(std::async(std::launch::async, [&, first_index] {
-            for (size_t index = first_index; index < count; index += kThreadCount) RETURN_IF_ERROR(allocate(index));
+            for (size_t index = first_index; index < count; index += thread_count) RETURN_IF_ERROR(allocate(index));
             return Status();
         }));
     }
