@@ -8,16 +8,19 @@ import os
 import re
 import socket
 import tarfile
+import threading
 import time
 from pathlib import Path
 
 import jsonschema
+import nbd
 import pytest
 import yaml
 
 from admin_requests import send_request
 from checked_load import wait_until_sole_owner
 from harness import CONTROLLERS, DRIVES, MIB, REPOSITORY, run_command, run_vdarray, wait_until
+from nvme_host import HOST_NQN, Association, get_subsystem_nqn
 from recovery import set_config_values
 
 UNCONDITIONAL_CHANGES = {"createVolumes", "createSnapshot", "createToken", "cloneSnapshot", "cloneVolumeGroup",
@@ -144,6 +147,10 @@ def test_no_operation_ends_a_controller_that_does_not_serve(cluster, state):
     node = CONTROLLERS[0]
     headers = cluster.make_api_headers(node)
     port = cluster.get_node(node)["admin_port"]
+    nbd_uri = cluster.get_nbd_uri("example", node)
+    nvme_port = cluster.get_node(node)["nvme_port"]
+    subsystem_nqn = get_subsystem_nqn(cluster)
+    operations_finished = threading.Event()
 
     def send_operation(entry):
         method, path, operation = entry
@@ -158,6 +165,19 @@ def test_no_operation_ends_a_controller_that_does_not_serve(cluster, state):
                     assert time.monotonic() < deadline, f"{node} does not listen"
                     time.sleep(0.002)
 
+    def connect_nbd():
+        nbd.NBD().connect_uri(nbd_uri)
+
+    def connect_nvme():
+        Association(nvme_port, subsystem_nqn, HOST_NQN).close()
+
+    def repeat_handshake(connect):
+        while not operations_finished.is_set():
+            # The controller may refuse or close the connection at any step.
+            with contextlib.suppress(OSError, nbd.Error, AssertionError):
+                connect()
+            operations_finished.wait(0.02)
+
     if state == "deposed":
         cluster.pause_nodes(node)
         wait_until_sole_owner(cluster, CONTROLLERS[1])
@@ -168,10 +188,14 @@ def test_no_operation_ends_a_controller_that_does_not_serve(cluster, state):
         # Each request waits for several failure timeouts.
         set_config_values(cluster, "array", {"failure_timeout": "300ms"})
     deadline = time.monotonic() + 120
-    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+    with concurrent.futures.ThreadPoolExecutor(10) as executor, contextlib.ExitStack() as stack:
+        stack.callback(operations_finished.set)
+        handshakes = [executor.submit(repeat_handshake, connect) for connect in (connect_nbd, connect_nvme)]
         replies = executor.map(send_operation, list_operations(document))
         cluster.resume_nodes(node) if state == "deposed" else cluster.start_node(node)
         assert [reply for reply in replies if reply[2] == 500] == []
+    for handshake in handshakes:
+        handshake.result()
     assert send_request(cluster, "GET", "/v1/status", node=node)[0] == 200
     cluster.check_no_node_crashed()
 

@@ -199,6 +199,19 @@ TEST_F(EventLogTest, RecoveryIsDurableAtOnceWhileOtherChangesAreRefused) {
     EXPECT_EQ(search_log().events.front().description, "revoke");
 }
 
+// Expected failure: see journal/audit-records-beyond-the-reserve.md.
+TEST_F(EventLogTest, ExpectedFailureEveryRecoveryInABucketOutageSurvivesARestart) {
+    simulation.get_bucket().faults.is_unreachable = true;
+    while (record_change("create").ok()) continue;
+    for (int index = 0; index <= 15; ++index) {
+        const ArrayEvent event = make_request_event(EventKind::kChange, fmt::format("revoke {:<4000}", index));
+        ASSERT_TRUE(simulation.run_task(controller->recorder.start_change(event, true)).ok());
+    }
+    restart_controller();
+    const std::string description = search_log().events.front().description;
+    EXPECT_TRUE(description.starts_with("revoke ") && !description.starts_with("revoke 15"));
+}
+
 TEST_F(EventLogTest, RepeatedRefusalsShareACatalogUpdate) {
     for (int index = 0; index < 6000; ++index) {
         simulation.run_task(controller->recorder.record_refusal(make_request_event(EventKind::kRefusal, "delete")));
