@@ -8,4 +8,4 @@
 - **Test.** `EarlyPurgeTest.VolumeThatAPendingHoldKeepsDelaysOnlyThePurgeOfOtherKeptVolumes`.
 - **Cost.** None.
 - **Not changed.** If only kept volumes can free the space, writes wait until the hold is active or released. The hold needs those volumes if a takeover
-  makes it start again, so dropping them would require failing the hold.
+  makes it start again, so dropping them would require failing the hold. [A later fix](full-array-waited-for-a-hold.md) shortens that wait.

@@ -65,6 +65,7 @@ Json describe_holds(const Catalog& catalog) {
             {{"name", hold.name},
              {"qualified_name", hold.get_qualified_name()},
              {"state", std::array{"pending", "active", "releasing", "partial"}.at(static_cast<size_t>(hold.state))},
+             {"is_verification_cancelled", hold.is_verification_cancelled},
              {"creation_time", format_unix_time(hold.creation_time_ms)}});
     }
     return holds;

@@ -212,10 +212,13 @@ struct Hold {
     uint64_t catalog_version = 0;  // Of its creation. 0 for a hold of format version 2 or 3.
     // Set by the activation. A hold that format version 2 or 3 activated has root copies instead.
     std::optional<RestorePointKey> manifest_key;
+    // From kSecondFeatureVersion. Writes wait for this hold, so it downloads no further object, and becomes kPartial.
+    bool is_verification_cancelled = false;
 
     // NAME@CREATION_TIME. A name can be reused, and a copy of the bucket keeps released holds.
     std::string get_qualified_name() const;
-    VDARRAY_TAGGED_FIELDS(name, creation_time_ms, state, kSinceVersion4, catalog_version, manifest_key)
+    VDARRAY_TAGGED_FIELDS(name, creation_time_ms, state, kSinceVersion4, catalog_version, manifest_key,
+                          is_verification_cancelled)
 };
 
 // Describes the restore that made the array. The default value is that of an array made by `array create`.

@@ -41,6 +41,13 @@ Result<Json> create_hold(const AdminClient& client, const std::string& name, Dur
     Result<Json> hold = wait_for_state_change(client, added.at("qualified_name"), "pending", timeout);
     if (!hold.ok() || (!hold->is_null() && hold->at("state") == "active")) return hold;
     if (!hold->is_null() && hold->at("state") == "partial") {
+        if (hold->value("is_verification_cancelled", false)) {
+            return make_error(
+                StatusCode::kAborted,
+                "hold {0} is partial, because the array became full and could not wait for its checksums. "
+                "Check it with `vdarray array verify --bucket-only --hold {0}`, or take another",
+                format_cell(hold->at("qualified_name")));
+        }
         return make_error(StatusCode::kDataLoss,
                           "hold {} is partial, because the array has lost data of the volumes that `vdarray status` "
                           "names. It keeps all other data until `vdarray array release {}`",

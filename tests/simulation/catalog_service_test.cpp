@@ -7,6 +7,7 @@
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "controller/pool_status.h"
+#include "simulation/restore_checks.h"
 #include "simulation/script.h"
 #include "support/test_data.h"
 
@@ -77,11 +78,13 @@ PoolSpace get_pool_space(Script& script) {
     return make_pool_space(script.context.config, script.scenario.get_status(0).value());
 }
 
-void set_data_capacity(Script& script, uint64_t capacity_bytes) {
+void set_data_capacity(Script& script, uint64_t capacity_bytes, std::optional<uint64_t> refill_rate = {}) {
     const std::vector<Script::FaultId> faults = script.cut_power();
     for (SimulatedDrive& drive : script.scenario.array.drives) {
         drive.own_config = script.context.config;
         drive.own_config->drive.data_capacity = capacity_bytes;
+        if (refill_rate)
+            drive.own_config->drive.refill_min_rate = drive.own_config->drive.refill_max_rate = *refill_rate;
     }
     for (const Script::FaultId fault : faults) script.injector.heal(fault);
     script.wait_for(20s);
@@ -145,6 +148,26 @@ TEST(DeletionServiceTest, FullArrayRefusesWritesAndKeepsALockedVolume) {
         script.wait_for(10s);
         EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 1);
         set_data_capacity(script, 64 * kMiB);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+TEST(DeletionServiceTest, FullArrayCancelsTheVerificationOfAHoldThatKeepsAPurgedVolume) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 4 * kMiB, /*refill_rate=*/2 * kKiB);
+        const VolumeId id = create_volume(script, "deleted");
+        create_volume(script, "growing");
+        write_random_data(script, "deleted", 0, 12 * kMiB);
+        const Instant hold_time(script.context.get_time());
+        ASSERT_TRUE(script.context.try_run_task(script.scenario.admin.request_hold("backup"), 5s));
+        delete_volume(script, id);
+        script.wait_for(20s);
+        ASSERT_EQ(read_catalog(script)->holds.begin()->second.state, HoldState::kPending);
+        write_random_data(script, "growing", 0, 12 * kMiB);
+        EXPECT_EQ(read_catalog(script)->holds.begin()->second.state, HoldState::kPartial);
+        EXPECT_EQ(find_volume_entry(*read_catalog(script), id), nullptr);
+        set_data_capacity(script, 64 * kMiB);
+        expect_restore(script.scenario, {{script.scenario.array_id, "backup"}}, hold_time);
     };
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }

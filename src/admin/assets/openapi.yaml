@@ -1204,6 +1204,9 @@ components:
           name: {$ref: "#/components/schemas/Name"}
           qualified_name: {type: string, description: NAME@CREATION_TIME selects this hold in a copy of the bucket.}
           state: {enum: [pending, active, partial, releasing]}
+          is_verification_cancelled:
+            type: boolean
+            description: The array became full and needed the space of a volume that this hold kept. The hold is then partial.
           creation_time: {type: string, format: date-time}
     Host:
       type: object

@@ -20,6 +20,19 @@ constexpr uint64_t kScannedBytesPerSecond = 20 * kGiB;
 constexpr Duration kReclamationTimeout = 30min;
 constexpr size_t kMaxEventNamesSize = 4 * kKiB;
 
+// Returns the verifying holds that keep a purged volume. Returns none while another purge is about to free space.
+std::set<HoldId> list_holds_blocking_reclamation(const Catalog& catalog) {
+    std::set<HoldId> ids;
+    if (catalog.feature_version < kSecondFeatureVersion || !list_removable_volumes(catalog).empty()) return ids;
+    for (const auto& [volume_id, volume] : catalog.volumes) {
+        for (const HoldId id : volume.pending_hold_ids) {
+            if (volume.is_deleting && catalog.is_hold_pending(id) && !catalog.holds.at(id).is_verification_cancelled)
+                ids.insert(id);
+        }
+    }
+    return ids;
+}
+
 class DeletionService {
 public:
     DeletionService(const Executor& executor, CatalogService& catalog, const WorkerPool& workers,
@@ -120,6 +133,7 @@ public:
                         is_pool_full(pool) ? std::min(2 * min_purge_count, kMaxRecoverableVolumeCount) : 1;
                     continue;
                 }
+                if (is_pool_full(pool)) co_await cancel_blocking_verifications();
             }
             const auto is_purged = [](const auto& entry) { return entry.second.is_deleting; };
             if (std::ranges::any_of(catalog->volumes, is_purged)) continue;
@@ -166,6 +180,20 @@ private:
         if (!capacity.is_complete || capacity.size_bytes == catalog->drive_capacity_bytes) co_return;
         if (capacity.size_bytes < catalog->drive_capacity_bytes && !is_certainly_below_threshold()) co_return;
         co_await try_update([capacity](Catalog& updated) { updated.drive_capacity_bytes = capacity.size_bytes; });
+    }
+
+    // The downloads of a hold take hours, and every write would wait for them.
+    Task<> cancel_blocking_verifications() {
+        const std::set<HoldId> ids = list_holds_blocking_reclamation(*catalog_.get_snapshot());
+        if (ids.empty()) co_return;
+        spdlog::warn(
+            "the array is full and needs the space of a volume that a pending hold keeps; cancelling the hold's "
+            "verification");
+        co_await try_update([ids](Catalog& updated) {
+            for (const HoldId id : ids) {
+                if (updated.is_hold_pending(id)) updated.holds.at(id).is_verification_cancelled = true;
+            }
+        });
     }
 
     // An unknown size would count as 0, and so add the next volume to a purge.

@@ -93,7 +93,7 @@ private:
         const CatalogUpdate update = [key, is_partial = point.is_partial](Catalog& updated) {
             if (!updated.is_hold_pending(key.hold_id)) return Status();
             Hold& hold = updated.holds.at(key.hold_id);
-            hold.state = is_partial ? HoldState::kPartial : HoldState::kActive;
+            hold.state = is_partial || hold.is_verification_cancelled ? HoldState::kPartial : HoldState::kActive;
             hold.manifest_key = key;
             return Status();
         };

@@ -92,6 +92,7 @@ void ShardHolds::apply_catalog(const Catalog& catalog) {
         if (!entries_.contains(id) && !is_pending && !is_rule_enabled(Rule::kSuccessorKeepsHolds)) continue;
         Entry& entry = entries_.try_emplace(id, runtime_.executor).first->second;
         entry.is_pending = is_pending;
+        entry.is_verification_cancelled = hold.is_verification_cancelled;
         if (!std::exchange(entry.is_active, is_hold_taken(hold.state)) && entry.is_active)
             activate_hold(id, hold, entry);
     }
@@ -178,8 +179,8 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
         if (!is_lost) check.expected_segments.push_back(segment);
         is_partial |= is_lost;
     }
-    if (check.invalid_ids.empty() && !check.unread_ids.empty()) {
-        co_await run_verifications(check);
+    if (check.invalid_ids.empty() && !check.unread_ids.empty() && !is_verification_cancelled(check.hold_id)) {
+        co_await run_verifications(check, /*is_cancellable=*/true);
         // An object can have vanished during the hours since its download.
         if (check.invalid_ids.empty()) co_return co_await check_strips(std::move(root), check);
     }
@@ -187,19 +188,21 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
     report_segments(std::exchange(check.invalid_ids, {}));
     // A drive that is down ignores the report, and only a verification rebuilds its objects.
     check.unread_ids = std::move(unlisted_ids);
-    co_await run_verifications(check);
+    co_await run_verifications(check, /*is_cancellable=*/false);
     check.invalid_ids.clear();
     co_return absl::NotFoundError("the bucket lacks a valid strip");
 }
 
-Task<> ShardHolds::run_verifications(ObjectCheck& check) const {
+Task<> ShardHolds::run_verifications(ObjectCheck& check, bool is_cancellable) const {
     std::vector<Task<>> verifications;
-    while (verifications.size() < kConcurrentVerificationCount) verifications.push_back(verify_unread_segments(check));
+    while (verifications.size() < kConcurrentVerificationCount)
+        verifications.push_back(verify_unread_segments(check, is_cancellable));
     co_await await_all(std::move(verifications));
 }
 
-Task<> ShardHolds::verify_unread_segments(ObjectCheck& check) const {
+Task<> ShardHolds::verify_unread_segments(ObjectCheck& check, bool is_cancellable) const {
     while (!check.unread_ids.empty() && check.invalid_ids.size() < kMaxInvalidSegmentCount) {
+        if (is_cancellable && is_verification_cancelled(check.hold_id)) co_return;
         const SegmentId id = check.unread_ids.back();
         check.unread_ids.pop_back();
         const auto verify_objects = [storage = background_thread_.storage, address = address_, id,

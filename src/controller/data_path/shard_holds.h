@@ -57,6 +57,7 @@ private:
         std::optional<StoredRootKey> root_key;   // Set once the hold is active and `segments` is loaded.
         ObjectCheck check;
         bool is_pending = false;
+        bool is_verification_cancelled = false;
         bool is_active = false;
         bool is_damaged = false;
         // This owner has compared the hold's objects with the bucket after every shard had taken it.
@@ -68,9 +69,11 @@ private:
     // true if a segment or a part of the block map is lost.
     Task<Result<bool>> check_strips(Root root, ObjectCheck& check) const;
     // Runs verify_unread_segments several times concurrently.
-    Task<> run_verifications(ObjectCheck& check) const;
-    // Moves segments from `check.unread_ids` to the other two members, until enough are invalid.
-    Task<> verify_unread_segments(ObjectCheck& check) const;
+    Task<> run_verifications(ObjectCheck& check, bool is_cancellable) const;
+    // Moves segments from `check.unread_ids` to the other two members, until enough are invalid. With `is_cancellable`,
+    // it also ends at Hold::is_verification_cancelled.
+    Task<> verify_unread_segments(ObjectCheck& check, bool is_cancellable) const;
+    bool is_verification_cancelled(HoldId id) const { return entries_.at(id).is_verification_cancelled; }
     // Makes the drives verify and repair these segments now.
     void report_segments(std::vector<SegmentId> segments) const;
     void activate_hold(HoldId id, const Hold& hold, Entry& entry);
