@@ -84,9 +84,11 @@ Future<> ShardLog::commit_local_checkpoint(Checkpoint checkpoint,
         });
 }
 
-// With fewer members this epoch still serves reads, and no later one could.
+// Without a fence quorum this epoch still serves reads, and no later one could.
 void ShardLog::return_to_durable_checkpoint(std::string_view cause) {
-    if (count_slots(queue_.get_voters()) < kFenceQuorum || !is_rule_enabled(Rule::kReturnToDurableCheckpoint)) return;
+    const RestartQuery responding = make_restart_query(drives_, get_root().array_id, get_root().shard);
+    if (!has_fence_quorum(get_root().members, responding.drives) || !is_rule_enabled(Rule::kReturnToDurableCheckpoint))
+        return;
     spdlog::warn("shard {}: returning to the durable checkpoint at record {}: {}", get_root().shard,
                  get_root().checkpoint.flushed_sequence, cause);
     runtime_.metrics

@@ -147,7 +147,7 @@ TEST_P(LocalCheckpointTest, LossOfThreeDisksReplaysTheLogWithoutTheBucket) {
 }
 
 // Expected failure: see journal/lost-backlog-with-four-members.md.
-TEST_P(LocalCheckpointTest, ExpectedFailureLostBacklogWithFourMembersReplaysTheLog) {
+TEST_P(LocalCheckpointTest, LostBacklogWithFourMembersReplaysTheLog) {
     const auto steps = [](Script& script) {
         const Script::FaultId partition = script.partition(0, {2, 3});
         build_local_checkpoint(script);
@@ -162,8 +162,7 @@ TEST_P(LocalCheckpointTest, ExpectedFailureLostBacklogWithFourMembersReplaysTheL
     };
     const RunOptions options =
         make_run_options({.steps = steps, .drive_group_count = GetParam() / kDriveGroupSize, .flush_age = 100ms});
-    const std::string violation = run_seed(1, apply_width(options)).violation.value_or("passed");
-    EXPECT_TRUE(violation.starts_with("recovery: drive 0 is not readmitted")) << violation;
+    EXPECT_EQ(run_seed(1, apply_width(options)).violation, std::nullopt);
 }
 
 TEST_P(LocalCheckpointTest, SilentDamageBeyondParityReplaysTheLog) {
