@@ -71,6 +71,8 @@ Task<Status> LogDevice::open(uint16_t drive_index, Random& random,
     superblock_.disk_id = disk_.get_properties().disk_id;
     ++superblock_.boot_number;
     superblock_.durable_position = superblock_.boot_position;
+    boot_id_ = random.generate_id();
+    record_boot();
     co_await stored_superblock_.wait_until_durable(store_superblock());
     if (LogHead* head = disk_.get_external_head(); head != nullptr && head->device_id != superblock_.device_id)
         *head = {superblock_.device_id, superblock_.log_generation};
@@ -78,6 +80,28 @@ Task<Status> LogDevice::open(uint16_t drive_index, Random& random,
     writer_.emplace(executor_, ring_, metrics_, superblock_.boot_position);
     scope_.spawn(store_positions_periodically());
     co_return Status();
+}
+
+void LogDevice::record_boot() {
+    if (superblock_.feature_version < kSecondFeatureVersion) return;
+    if (!superblock_.history) superblock_.history = {superblock_.boot_position};
+    std::vector<LogHistory::Boot>& boots = superblock_.history->boots;
+    if (!boots.empty() && boots.back().boot_id == boot_id_) return;
+    if (!boots.empty()) boots.back().end_position = superblock_.boot_position;
+    if (boots.size() >= kMaxRecordedBootCount) {
+        // The device counts as an old copy for a shard whose root names an omitted boot.
+        const auto unnamed_boot = std::ranges::find_if(boots, [this](const LogHistory::Boot& boot) {
+            return !is_named_by_root({superblock_.log_id, boot.boot_id});
+        });
+        boots.erase(unnamed_boot == boots.end() ? boots.begin() : unnamed_boot);
+    }
+    boots.push_back({boot_id_});
+}
+
+bool LogDevice::is_named_by_root(const Member& member) const {
+    return !member.is_vacant() && std::ranges::any_of(shards_, [&](const auto& entry) {
+        return entry.second.metadata.root && std::ranges::count(entry.second.metadata.root->members, member) > 0;
+    });
 }
 
 bool LogDevice::apply_next_slot(uint16_t drive_index, Random& random) {
@@ -295,25 +319,32 @@ void LogDevice::record_log_progress(const LogProgressEntry& entry) {
     std::erase_if(entries, [&](const LogProgressEntry& other) {
         return other.drive_group == entry.drive_group && other.source == entry.source;
     });
-    if (entries.size() >= kMaxLogProgressEntryCount) entries.erase(entries.begin());
+    if (entries.size() >= kMaxKeptLogProgressEntryCount) entries.erase(entries.begin());
     entries.push_back(entry);
     has_unstored_log_progress_ = true;
 }
 
-// A drive that has restarted on an old copy must not replace the evidence against it.
+// A drive that has restarted must not replace the evidence for the shards that have not admitted it.
 void LogDevice::record_watermarks(const LogWatermarks& watermarks) {
-    const auto is_member = [this](size_t slot, const Member& member) {
-        return !member.is_vacant() && std::ranges::any_of(shards_, [&](const auto& entry) {
-            return entry.second.metadata.root && entry.second.metadata.root->members[slot] == member;
-        });
-    };
+    std::vector<LogWatermark>& former_watermarks = superblock_.former_watermarks;
+    std::erase_if(former_watermarks, [this](const LogWatermark& former) { return !is_named_by_root(former.member); });
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const LogWatermark& watermark = watermarks[slot];
         LogWatermark& stored = superblock_.watermarks[slot];
         if (watermark.member == stored.member && watermark.position <= stored.position) continue;
-        const bool is_reverted =
-            watermark.member.log_id == stored.member.log_id && watermark.position < stored.position;
-        if (!is_member(slot, watermark.member) || (is_reverted && is_member(slot, stored.member))) continue;
+        // The controller has not heard from the slot's later process yet.
+        const auto former = std::ranges::find(former_watermarks, watermark.member, &LogWatermark::member);
+        if (former != former_watermarks.end() && watermark.position <= former->position) continue;
+        if (!is_named_by_root(watermark.member)) continue;
+        if (former != former_watermarks.end()) former_watermarks.erase(former);
+        if (watermark.member != stored.member && is_named_by_root(stored.member)) {
+            if (superblock_.feature_version >= kSecondFeatureVersion) {
+                if (former_watermarks.size() >= kMaxFormerWatermarkCount) continue;
+                former_watermarks.push_back(stored);
+            } else if (watermark.member.log_id == stored.member.log_id && watermark.position < stored.position) {
+                continue;
+            }
+        }
         stored = watermark;
         has_unstored_log_progress_ = true;
     }
@@ -329,7 +360,10 @@ void LogDevice::raise_beacon_serial_numbers(const BeaconSerialNumbers& serial_nu
 
 Task<FeatureVersion> LogDevice::raise_feature_version(FeatureVersion version) {
     version = std::max(version, superblock_.feature_version);
-    if (std::exchange(superblock_.feature_version, version) != version) store_superblock();
+    if (std::exchange(superblock_.feature_version, version) != version) {
+        record_boot();
+        store_superblock();
+    }
     co_await stored_superblock_.wait_until_durable(stored_superblock_.get_generation());
     co_return version;
 }

@@ -32,6 +32,8 @@ public:
     Task<> store_next_slot(DriveSlot slot);
 
     uint64_t get_log_id() const { return superblock_.log_id; }
+    uint64_t get_boot_id() const { return boot_id_; }
+    const std::optional<LogHistory>& get_history() const { return superblock_.history; }
     const std::vector<uint64_t>& get_former_log_ids() const { return superblock_.former_log_ids; }
     const std::vector<uint64_t>& get_copied_log_ids() const { return superblock_.copied_log_ids; }
     uint64_t get_device_id() const { return superblock_.device_id; }
@@ -52,6 +54,7 @@ public:
     // Replaces the entry of the same drive group and source. The next periodic write of the superblock stores it.
     void record_log_progress(const LogProgressEntry& entry);
     const LogWatermarks& get_watermarks() const { return superblock_.watermarks; }
+    const std::vector<LogWatermark>& get_former_watermarks() const { return superblock_.former_watermarks; }
     void record_watermarks(const LogWatermarks& watermarks);
     const BeaconSerialNumbers& get_beacon_serial_numbers() const { return superblock_.beacon_serial_numbers; }
     void raise_beacon_serial_numbers(const BeaconSerialNumbers& serial_numbers);
@@ -114,6 +117,9 @@ private:
     Task<Status> recover(Random& random);
     Status validate_superblock(uint16_t drive_index) const;
     Task<Status> load_shard(ShardId id);
+    // Adds this boot to the history, unless it is there or the feature version has no history.
+    void record_boot();
+    bool is_named_by_root(const Member& member) const;
     LogHead get_external_head() const;
     // Returns the previous id.
     uint64_t replace_log_id(Random& random);
@@ -134,6 +140,7 @@ private:
     LogMetrics& metrics_;
     const uint64_t max_fragment_count_;
     FragmentCounter fragments_;  // From `durable_tail_position_` on.
+    uint64_t boot_id_ = 0;
     Superblock superblock_;
     MirroredValue stored_superblock_;
     DeviceLease lease_;

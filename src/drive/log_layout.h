@@ -32,7 +32,12 @@ constexpr uint64_t kMinLogRingSize = 128 * kKiB;
 // A byte offset in the endless stream of ring writes. It is stored at `position % ring_size` in the ring.
 using LogPosition = uint64_t;
 
+// With these limits, a superblock that lists every shard fits in its block.
 constexpr size_t kMaxFormerLogIdCount = 4;
+constexpr size_t kMaxFormerWatermarkCount = 2 * kDriveGroupSize;
+constexpr size_t kMaxRecordedBootCount = 5;
+// One for each source and each drive group of the largest array. Beyond it, the least recently changed one is dropped.
+constexpr size_t kMaxKeptLogProgressEntryCount = 96;
 
 // Names the strips that a replaced drive has left on its local disk.
 struct FormerSlot {
@@ -71,12 +76,15 @@ struct Superblock {
     std::optional<DriveSlot> next_slot;                       // The next boot formats the device for it.
     std::optional<FormerSlot> former_slot;                    // Only of a spare.
     FeatureVersion feature_version = kUnknownFeatureVersion;  // The drive uses no format of a later one.
+    // From kSecondFeatureVersion: those that `watermarks` has replaced, while a root still names their members.
+    std::vector<LogWatermark> former_watermarks;
+    std::optional<LogHistory> history;  // From kSecondFeatureVersion.
 
     VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
                           durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
                           intact_fragment_count, former_log_ids, array_id, watermarks, kSinceVersion4, device_id,
                           disk_id, log_generation, copied_log_ids, beacon_serial_numbers, slot_generation, next_slot,
-                          former_slot, feature_version)
+                          former_slot, feature_version, former_watermarks, history)
 };
 
 // The members of the superblock that cannot be derived from the ring.

@@ -52,7 +52,7 @@ LogService::LogService(const Runtime& runtime, const Config::Drive& config, size
     : executor_(runtime.executor),
       directory_(*runtime.directory),
       slot_(drive_index % kDriveGroupSize),
-      member_{device.get_log_id(), runtime.random.generate_id()},
+      member_{device.get_log_id(), device.get_boot_id()},
       device_(device),
       metrics_(metrics),
       strips_(strips),
@@ -333,7 +333,8 @@ void LogService::handle_request(Caller caller, const ExchangeLogProgress& reques
     device_.record_watermarks(request.watermarks);
     device_.raise_beacon_serial_numbers(request.beacon_serial_numbers);
     const ExchangeLogProgress::Reply reply{device_.get_log_progress(), device_.get_watermarks(),
-                                           device_.get_beacon_serial_numbers()};
+                                           device_.get_beacon_serial_numbers(), device_.get_former_watermarks(),
+                                           device_.get_history()};
     if (!request.must_be_durable) return caller.send_reply(reply);
     pending_replies_.spawn(forward_result(device_.store_log_progress(),
                                           [caller = std::move(caller), reply](Unit) { caller.send_reply(reply); }));

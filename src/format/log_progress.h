@@ -39,10 +39,31 @@ struct LogWatermark {
 };
 using LogWatermarks = std::array<LogWatermark, kDriveGroupSize>;
 
+// Where each drive process stopped writing to one copy of a log. Unlike the head, later appends do not move that.
+struct LogHistory {
+    struct Boot {
+        uint64_t boot_id = 0;
+        uint64_t end_position = UINT64_MAX;  // The default stands for the running process.
+
+        VDARRAY_FIELDS(boot_id, end_position)
+    };
+
+    uint64_t start_position = 0;  // Of the first boot that was recorded.
+    std::vector<Boot> boots;      // Oldest first.
+
+    // The copy has no write of that process beyond the result.
+    uint64_t get_end_position(uint64_t boot_id) const {
+        const auto boot = std::ranges::find(boots, boot_id, &Boot::boot_id);
+        return boot == boots.end() ? start_position : boot->end_position;
+    }
+
+    VDARRAY_FIELDS(start_position, boots)
+};
+
 // By controller, the highest BucketBeacon::serial_number whose upload may have begun.
 using BeaconSerialNumbers = std::array<uint64_t, kControllerCount>;
 
-// This many fit in a superblock that lists every shard. Beyond it, a drive drops the least recently changed entry.
+// A superblock with more is malformed.
 constexpr size_t kMaxLogProgressEntryCount = 112;
 
 // To a drive: stores `entries`, and returns all that it has. A drive of another array stores and returns none.
@@ -52,8 +73,10 @@ struct ExchangeLogProgress {
         std::vector<LogProgressEntry> entries;
         LogWatermarks watermarks;
         BeaconSerialNumbers beacon_serial_numbers{};
+        std::vector<LogWatermark> former_watermarks;  // See Superblock.
+        std::optional<LogHistory> history;            // Of the drive's own log.
 
-        VDARRAY_TAGGED_FIELDS(entries, watermarks, beacon_serial_numbers)
+        VDARRAY_TAGGED_FIELDS(entries, watermarks, beacon_serial_numbers, former_watermarks, history)
     };
 
     ArrayId array_id = 0;

@@ -112,15 +112,17 @@ std::optional<size_t> find_only_holder(const FenceReports& reports, const LogPro
     return std::nullopt;
 }
 
-SlotMask find_reverted_devices(const Root& root, const LogWatermarks& devices, const LogWatermarks& watermarks) {
-    SlotMask slots = 0;
-    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        const auto& [member, position] = watermarks[slot];
-        if (member == root.members[slot] && member != devices[slot].member &&
-            member.log_id == devices[slot].member.log_id && devices[slot].position < position)
-            slots |= get_slot_bit(slot);
-    }
-    return slots;
+bool is_device_reverted(const Member& member, const LogWatermark& device, const std::optional<LogHistory>& history,
+                        const ExchangeLogProgress::Reply& evidence) {
+    if (member == device.member || member.log_id != device.member.log_id) return false;
+    // Another shard can have admitted the device, and appended to it.
+    const uint64_t end_position =
+        history ? std::min(device.position, history->get_end_position(member.boot_id)) : device.position;
+    const auto is_beyond_end = [&](const LogWatermark& watermark) {
+        return watermark.member == member && watermark.position > end_position;
+    };
+    return std::ranges::any_of(evidence.watermarks, is_beyond_end) ||
+           std::ranges::any_of(evidence.former_watermarks, is_beyond_end);
 }
 
 bool may_have_reverted_record(const FenceReports& reports, const Root& root, SlotMask reverted_slots) {

@@ -59,8 +59,10 @@ LogComparison compare_with_progress(const FenceReports& reports, const LogProgre
 // For a `progress` that `reports` lack. Returns the slot of the one drive that has the missing root or record, if any.
 std::optional<size_t> find_only_holder(const FenceReports& reports, const LogProgress& progress);
 
-// The slots whose device, as `devices` describes it, ends before a watermark of its member in `root`.
-SlotMask find_reverted_devices(const Root& root, const LogWatermarks& devices, const LogWatermarks& watermarks);
+// True if the writes of `member` on a restarted device end before a watermark in `evidence`. `device` has its running
+// process and its head.
+bool is_device_reverted(const Member& member, const LogWatermark& device, const std::optional<LogHistory>& history,
+                        const ExchangeLogProgress::Reply& evidence);
 // True if the record after the restorable ones can have had a write quorum, with the help of reverted devices.
 bool may_have_reverted_record(const FenceReports& reports, const Root& root, SlotMask reverted_slots);
 // True if `copy` is later than what the log devices of `root` held at their restart, and has another checkpoint.

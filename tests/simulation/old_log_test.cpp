@@ -4,6 +4,7 @@
 
 #include "admin/forced_takeover.h"
 #include "admin/health.h"
+#include "drive/log_layout.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_schedules.h"
 
@@ -26,10 +27,11 @@ public:
         }
     }
 
-    void exchange_device(size_t drive) {
-        script.injector.crash_drive(drive, CrashMode::kKill);
+    Script::FaultId exchange_device(size_t drive) {
+        const Script::FaultId fault = script.injector.crash_drive(drive, CrashMode::kKill);
         std::swap(script.scenario.array.drives[drive].device.contents, spare_devices_.at(drive));
         if (disk_ids == DiskIds::kNew) script.scenario.array.drives[drive].device.disk_id ^= 2;
+        return fault;
     }
 
     // Exchanges the saved devices with those in use.
@@ -296,6 +298,95 @@ TEST(OldLogTest, PartlyRevertedDriveGroupIsRefusedOnlyUntilItsCurrentDevicesRetu
         };
         expect_no_violation(steps, /*flush_age=*/1h);
     }
+}
+
+enum class ExtraRestart : uint8_t { kNone, kBeforeReversion, kAfterReversion };
+
+// Leaves kFirstShard without an owner, and with a write that the saved devices of drives 7 to 10 lack.
+void stop_first_shard_after_a_write(OldLogScript& logs) {
+    constexpr ShardId kThirdShard = 6;  // Has the owner and the drive group of kFirstShard.
+    Script& script = logs.script;
+    RecordedConnection* first_connection = logs.connect_to_shard(0, kFirstShard);
+    RecordedConnection* third_connection = logs.connect_to_shard(0, kThirdShard);
+    for (RecordedConnection* connection : {first_connection, third_connection}) script.write(connection);
+    script.wait_for(3s);
+    logs.save_devices(kDriveGroupSize, 4);
+    script.write_only_to(first_connection, {7, 8, 9, 10, 11});
+    script.write_only_to(third_connection, {9, 10, 11, 12, 13});  // The stored sample, which 3 drives still satisfy.
+    script.wait_for(3s);
+    script.injector.crash_drive(13, CrashMode::kKill);
+    script.crash_controller(0);
+}
+
+// kSecondShard admits the restarted drives, and appends until they are beyond their former positions.
+void append_to_second_shard(OldLogScript& logs) {
+    logs.script.wait_for(2s);
+    RecordedConnection* connection = logs.connect_to_shard(1, kSecondShard);
+    for (int count = 0; count < 10; ++count) logs.script.write(connection);
+    logs.script.wait_for(2s);
+}
+
+void revert_drives_under_appends(OldLogScript& logs, ExtraRestart extra_restart) {
+    Script& script = logs.script;
+    stop_first_shard_after_a_write(logs);
+    for (const Script::Drives& drives : {Script::Drives{7, 8}, {9, 10}}) {
+        if (extra_restart == ExtraRestart::kBeforeReversion) {
+            script.restart_drives(drives);
+            append_to_second_shard(logs);
+        }
+        for (const size_t drive : drives) script.injector.heal(logs.exchange_device(drive));
+        append_to_second_shard(logs);
+        if (extra_restart == ExtraRestart::kAfterReversion) {
+            script.restart_drives(drives);
+            append_to_second_shard(logs);
+        }
+    }
+    ASSERT_TRUE(logs.is_served(kSecondShard));
+    ASSERT_FALSE(logs.is_served(kFirstShard));
+}
+
+void expect_refusal_after_appends(ExtraRestart extra_restart) {
+    const auto steps = [&](Script& script) {
+        OldLogScript logs(script);
+        revert_drives_under_appends(logs, extra_restart);
+        logs.restart_all_nodes();
+        script.wait_for(3s);
+        logs.expect_no_service();
+        EXPECT_THAT(logs.get_health().problems.at(0).action, testing::HasSubstr("force-takeover"));
+        logs.force_takeover();
+        script.scenario.expect_recovery();
+        logs.write_to_shard(kFirstShard);  // Replaces the lost write, which the history check would report.
+        logs.restart_all_nodes();
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 8, .drive_group_count = 2})).violation,
+              std::nullopt);
+}
+
+TEST(OldLogTest, AppendsOfAnotherShardDoNotHideRevertedDevices) { expect_refusal_after_appends(ExtraRestart::kNone); }
+
+TEST(OldLogTest, EarlierRestartDoesNotHideRevertedDevices) {
+    expect_refusal_after_appends(ExtraRestart::kBeforeReversion);
+}
+
+TEST(OldLogTest, LaterRestartDoesNotHideRevertedDevices) {
+    expect_refusal_after_appends(ExtraRestart::kAfterReversion);
+}
+
+TEST(OldLogTest, CurrentDevicesAreAcceptedAfterMoreRestartsThanTheirHistoryHolds) {
+    const auto steps = [](Script& script) {
+        OldLogScript logs(script);
+        stop_first_shard_after_a_write(logs);
+        for (const Script::Drives& drives : {Script::Drives{7, 8}, {9, 10}}) {
+            for (size_t count = 0; count < kMaxRecordedBootCount; ++count) {
+                script.restart_drives(drives);
+                append_to_second_shard(logs);
+            }
+        }
+        ASSERT_FALSE(logs.is_served(kFirstShard));
+        logs.restart_all_nodes();
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 8, .drive_group_count = 2})).violation,
+              std::nullopt);
 }
 
 // Leaves a write to shard 1, which controller 1 owns, that the saved devices of both drive groups lack.

@@ -68,7 +68,8 @@ void Script::read(RecordedConnection* connection, size_t range_index) {
 
 void Script::write_only_to(RecordedConnection* connection, const Drives& drives) {
     Drives others;
-    for (size_t index = 0; index < kDriveGroupSize; ++index) {
+    const size_t first_drive = drives.empty() ? 0 : drives.front() / kDriveGroupSize * kDriveGroupSize;
+    for (size_t index = first_drive; index < first_drive + kDriveGroupSize; ++index) {
         if (std::ranges::count(drives, index) == 0) others.push_back(index);
     }
     const FaultId fault = partition(0, others, LinkDirection::kOutbound);

@@ -48,6 +48,22 @@ std::vector<LogProgress> list_refused_devices(size_t drive_group, const std::map
     return refusals;
 }
 
+// The slots whose device lacks writes of its member in `root`.
+SlotMask find_reverted_devices(size_t drive_group, const Root& root, const LogWatermarks& devices,
+                               const StoredLogProgress& stored) {
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const auto own_reply = stored.find(drive_group * kDriveGroupSize + slot);
+        const std::optional<LogHistory> history = own_reply == stored.end() ? std::nullopt : own_reply->second.history;
+        for (const auto& [drive, reply] : stored) {
+            if (drive / kDriveGroupSize == drive_group &&
+                is_device_reverted(root.members[slot], devices[slot], history, reply))
+                slots |= get_slot_bit(slot);
+        }
+    }
+    return slots;
+}
+
 // True if a drive sees two controller processes that have never been in a view, and so have no evidence.
 bool are_both_controllers_new(const DriveGroup& drives) {
     const auto is_new = [](const auto& observed) { return observed && observed->presence.last_view == Epoch{}; };
@@ -346,11 +362,7 @@ std::set<size_t> RestartVerifier::compare_with_watermarks(size_t drive_group, co
         const Root* root = find_highest_root(reports);
         if (root == nullptr || shard == kCatalogShard) continue;
         running_members |= drives.get_live_members(root->members);
-        SlotMask reverted_slots = 0;
-        for (const auto& [drive, reply] : stored) {
-            if (drive / kDriveGroupSize == drive_group)
-                reverted_slots |= find_reverted_devices(*root, devices, reply.watermarks);
-        }
+        const SlotMask reverted_slots = find_reverted_devices(drive_group, *root, devices, stored);
         if (may_have_reverted_record(reports, *root, reverted_slots)) refused_slots |= reverted_slots;
     }
     if (refused_slots != 0) findings.missing_data = "the last writes of " + drives.get_drive_names(refused_slots);

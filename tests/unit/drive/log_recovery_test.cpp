@@ -179,8 +179,20 @@ TEST(SuperblockTest, LargestValueFitsInOneBlock) {
     constexpr size_t kImageHeaderSize = 32;
     Superblock superblock;
     superblock.shards.resize(kMaxShardCount + 1);
-    superblock.log_progress.resize(kMaxLogProgressEntryCount);
+    superblock.log_progress.resize(kMaxKeptLogProgressEntryCount);
     superblock.former_log_ids.resize(kMaxFormerLogIdCount);
+    superblock.copied_log_ids.resize(kMaxFormerLogIdCount);
+    superblock.former_watermarks.resize(kMaxFormerWatermarkCount);
+    superblock.history.emplace().boots.resize(kMaxRecordedBootCount);
+    superblock.next_slot.emplace();
+    superblock.former_slot.emplace();
+    // An integer is encoded without its leading zeros.
+    superblock.visit_fields([](auto&&... fields) {
+        const auto maximize = []<typename Field>(Field& field) {
+            if constexpr (std::is_integral_v<Field>) field = std::numeric_limits<Field>::max();
+        };
+        (maximize(fields), ...);
+    });
     EXPECT_LE(kImageHeaderSize + encode(superblock).size(), kSuperblockRegion.copy_size);
 }
 
