@@ -10,20 +10,30 @@ namespace {
 // Shorter than TCP's first retransmission of a SYN, which would delay recovery from a silent partition by seconds.
 constexpr Duration kConnectTimeout = 250ms;
 constexpr Duration kReconnectDelay = 50ms;
+// One attempt at a time gets this long, because the queue of a saturated link can exceed kConnectTimeout.
+constexpr Duration kSlowConnectTimeout = kConnectTimeout + 6 * (kReconnectDelay + kConnectTimeout);
 // A refused controller has dozens of channels to each drive, and their handshakes run on the drive's log thread.
 constexpr Duration kRefusalDelay = 500ms;
 
+using ConnectResult = Result<std::unique_ptr<Connection>>;
+
+Status make_connect_timeout_error(Duration timeout) {
+    return make_error(StatusCode::kDeadlineExceeded, "no connection within {} ms", timeout / 1ms);
+}
+
+Task<ConnectResult> connect_with_timeout(Network& network, Address address, TrafficClass traffic_class,
+                                         Duration timeout) {
+    auto connection = co_await await_with_timeout(network.connect(address, traffic_class), timeout);
+    if (!connection) co_return make_connect_timeout_error(timeout);
+    co_return *std::move(connection);
+}
+
 // Starts the handshake. `finished` receives the reason why the channel closed.
-Task<Result<std::shared_ptr<StreamChannel>>> start_channel(Runtime runtime, ChannelOptions options,
-                                                           ChannelHandler& handler, Promise<Status> finished) {
-    auto connection =
-        co_await await_with_timeout(runtime.network.connect(options.address, options.traffic_class), kConnectTimeout);
-    if (!connection) {
-        co_return make_error(StatusCode::kDeadlineExceeded, "no connection within {} ms", kConnectTimeout / 1ms);
-    }
-    CO_RETURN_IF_ERROR(connection->status());
-    co_return std::make_shared<StreamChannel>(runtime, ChannelRole::kClient, options, **std::move(connection), handler,
-                                              [finished](const Status& reason) { finished.set_value(reason); });
+std::shared_ptr<StreamChannel> start_channel(const Runtime& runtime, const ChannelOptions& options,
+                                             std::unique_ptr<Connection> connection, ChannelHandler& handler,
+                                             const Promise<Status>& finished) {
+    return std::make_shared<StreamChannel>(runtime, ChannelRole::kClient, options, std::move(connection), handler,
+                                           [finished](const Status& reason) { finished.set_value(reason); });
 }
 
 class SingleAttemptClient final : public ChannelClient, ChannelHandler {
@@ -33,9 +43,10 @@ public:
     }
 
     Task<Status> connect(Runtime runtime, ChannelOptions options) {
-        auto channel = co_await start_channel(runtime, std::move(options), *this, outcome_);
-        CO_RETURN_IF_ERROR(channel.status());
-        channel_ = *std::move(channel);
+        ConnectResult connection =
+            co_await connect_with_timeout(runtime.network, options.address, options.traffic_class, kConnectTimeout);
+        CO_RETURN_IF_ERROR(connection.status());
+        channel_ = start_channel(runtime, options, *std::move(connection), *this, outcome_);
         status_ = co_await outcome_.get_future();
         co_return status_;
     }
@@ -99,11 +110,33 @@ private:
     Task<Status> run_connection() {
         const uint64_t address_version = address_version_;
         const Promise<Status> finished;
-        auto channel = co_await start_channel(runtime_, options_, handler_, finished);
-        CO_RETURN_IF_ERROR(channel.status());
-        channel_ = *std::move(channel);
+        ConnectResult connection = co_await open_connection();
+        CO_RETURN_IF_ERROR(connection.status());
+        channel_ = start_channel(runtime_, options_, *std::move(connection), handler_, finished);
         if (address_version != address_version_) channel_->close(make_address_error());
         co_return co_await finished.get_future();
+    }
+
+    Task<ConnectResult> open_connection() {
+        const Promise<ConnectResult> outcome;
+        TaskScope attempts(runtime_.executor);
+        attempts.spawn(forward_result(
+            connect_with_timeout(runtime_.network, options_.address, options_.traffic_class, kSlowConnectTimeout),
+            [outcome](ConnectResult connection) { outcome.set_value(std::move(connection)); }));
+        attempts.spawn(run_short_attempts(outcome));
+        co_return co_await outcome.get_future();
+    }
+
+    Task<> run_short_attempts(Promise<ConnectResult> outcome) {
+        co_await sleep_for(kConnectTimeout);
+        ConnectResult connection = make_connect_timeout_error(kConnectTimeout);
+        while (absl::IsDeadlineExceeded(connection.status())) {
+            last_error_ = connection.status();
+            co_await address_changed_.wait_for(kReconnectDelay);
+            connection = co_await connect_with_timeout(runtime_.network, options_.address, options_.traffic_class,
+                                                       kConnectTimeout);
+        }
+        outcome.set_value(std::move(connection));
     }
 
     Runtime runtime_;

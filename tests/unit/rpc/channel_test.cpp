@@ -160,6 +160,14 @@ TEST_F(ChannelTest, ReconnectsAfterASilentPartition) {
     EXPECT_TRUE(wait_until_open(305ms));
 }
 
+TEST_F(ChannelTest, ConnectsOverALinkWithARoundTripOf600Milliseconds) {
+    simulation.get_network().set_extra_delay("test", "server", 300ms);
+    simulation.get_network().set_extra_delay("server", "test", 300ms);
+    start_client(options);
+    EXPECT_TRUE(wait_until_open(3s)) << client->get_last_error();
+    EXPECT_TRUE(simulation.run_until([&] { return server_handler.open_count == 1; }, 1s));
+}
+
 TEST_F(ChannelTest, KeepsALiveCallAmongAbandonedOnes) {
     Channel& channel = open_channel();
     auto call = channel.call(Echo{"text"});
