@@ -39,3 +39,21 @@ SSD, unless `log.allow_volatile_device` is set. An ephemeral disk with the model
 as the durable one does until the VM is moved, so it cannot be recognized.
 
 Test: `StorageTest.EphemeralDiskIsRecognizedThroughPartitionsAndMappedDevices`, on an imitation of sysfs. No cloud VM was tried.
+
+## A later attempt with NVMe reservations
+
+Two Linux guests shared a volume of a local array, which has reservations. Each ran what a drive would run after it has claimed the
+superblock: register, clear, register, and reserve as Write Exclusive.
+
+| Step | Result |
+|---|---|
+| Linux 6.12, as an unprivileged user like the drive's | The reservation succeeds, and the first guest's next write fails. |
+| Linux 6.1, as that user | Each ioctl gives `EPERM`. |
+| The holder loses power, and that user on 6.1 opens the device | It can neither clear the reservation nor write. `blkdiscard` fails for root too. |
+
+**Not built into the drive.** It would fence the paused VM on a whole shared disk under a recent kernel. But a reservation outlives a crash,
+so a moved device could not be wiped, or used by a drive on 6.1, until someone clears it by hand. Moving a device is ordinary, and
+the hazard needs a frozen VM on a shared device, and costs one drive of the failure budget.
+
+No layout avoids the need: the paused VM can write to any block that it was about to write, at any later time. Its successor would have to give those blocks
+up for good at each change of machine.
