@@ -99,6 +99,7 @@ public:
     virtual void close(const Status& reason) = 0;
     virtual bool is_open() const = 0;
     virtual size_t get_queued_bytes() const = 0;
+    virtual uint64_t count_transferred_bytes() const = 0;  // See Connection.
     // As of the handshake.
     virtual const NodeIdentity& get_peer() const = 0;
 

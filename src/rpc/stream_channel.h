@@ -25,6 +25,9 @@ public:
     void close(const Status& reason) override;
     bool is_open() const override { return connection_ && is_authenticated(); }
     size_t get_queued_bytes() const override { return connection_ ? connection_->get_queued_bytes() : 0; }
+    uint64_t count_transferred_bytes() const override {
+        return connection_ ? connection_->count_transferred_bytes() : 0;
+    }
     const NodeIdentity& get_peer() const override { return handshake_.get_peer(); }
 
 private:

@@ -12,6 +12,8 @@ constexpr Duration kCloseTimeout = 3s;
 // Writes avoid a drive for as long again as it was overdue, so that a permanently slow one delays few segments.
 constexpr Duration kMaxRecoveryDuration = 500ms;
 constexpr Duration kConfirmationDelay = 50ms;
+constexpr Duration kTransferCheckInterval = 1s;
+constexpr int kMaxIdleIntervalCount = 3;
 
 Duration choose_silence_timeout(TrafficClass traffic_class) {
     return traffic_class == TrafficClass::kBulk ? 1000ms : 100ms;
@@ -57,6 +59,7 @@ uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size, Buffer att
     pending_calls_.emplace_hint(pending_calls_.end(), next_request_id_,
                                 PendingCall{&call, transfer_size, SentPages(std::move(attachment))});
     pending_bytes_ += transfer_size;
+    if (traffic_class_ == TrafficClass::kBulk && !transfer_check_timer_.is_pending()) start_transfer_check(0, 0);
     return next_request_id_++;
 }
 
@@ -82,6 +85,22 @@ void DriveLink::end_calls_if_silent() {
     } else {
         fail_pending_calls();  // A slow local disk must not interrupt the log.
     }
+}
+
+// A firewall can drop a connection silently. A call can wait for a slow link or for the bucket, so it has no short
+// timeout. But in both cases the drive's kernel acknowledges bytes.
+void DriveLink::start_transfer_check(uint64_t previous_byte_count, int idle_interval_count) {
+    transfer_check_timer_.start(kTransferCheckInterval, [=, this] {
+        if (pending_calls_.empty() || !is_connected()) return;
+        const uint64_t byte_count = channel_->count_transferred_bytes();
+        if (byte_count == 0 || byte_count != previous_byte_count) return start_transfer_check(byte_count, 0);
+        if (idle_interval_count == kMaxIdleIntervalCount) {
+            return channel_->close(make_error(StatusCode::kUnavailable, "the drive acknowledged no byte for {} s",
+                                              kMaxIdleIntervalCount * kTransferCheckInterval / 1s));
+        }
+        channel_->send(ConfirmReplies{});  // Without a request id, it has no effect.
+        start_transfer_check(byte_count, idle_interval_count + 1);
+    });
 }
 
 void DriveLink::fail_pending_calls() {
@@ -124,6 +143,7 @@ void DriveLink::on_open(Channel& channel) {
 void DriveLink::on_close(Channel& /*channel*/, const Status& /*reason*/) {
     channel_ = nullptr;
     confirmation_timer_.cancel();
+    transfer_check_timer_.cancel();
     fail_pending_calls();
 }
 

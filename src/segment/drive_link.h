@@ -55,6 +55,7 @@ private:
     void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
     void schedule_confirmation(uint64_t request_id);
     void end_calls_if_silent();
+    void start_transfer_check(uint64_t previous_byte_count, int idle_interval_count);
     void fail_pending_calls();
 
     void on_open(Channel& channel) override;
@@ -75,6 +76,7 @@ private:
     Timer close_timer_;
     uint64_t last_large_reply_id_ = 0;
     Timer confirmation_timer_{executor_};
+    Timer transfer_check_timer_{executor_};
     Channel* channel_ = nullptr;
     std::unique_ptr<ChannelClient> client_;  // Null if the channel is shared.
 };

@@ -78,6 +78,12 @@ void NetworkFabric::reset_connections(const std::string& first, const std::strin
     }
 }
 
+void NetworkFabric::drop_connections(const std::string& first, const std::string& second) {
+    for (const auto& socket : get_sockets()) {
+        if (socket->get_host() == first && socket->get_peer_host() == second) socket->drop_both_directions();
+    }
+}
+
 void NetworkFabric::set_host_powered(const std::string& host, bool is_powered) {
     const bool has_changed = is_powered ? unpowered_hosts_.erase(host) > 0 : unpowered_hosts_.insert(host).second;
     if (!has_changed) return;

@@ -34,6 +34,8 @@ public:
     }
     // Resets each connection between the two hosts with `probability`.
     void reset_connections(const std::string& first, const std::string& second, double probability = 1);
+    // Silently drops the packets of the connections between the two hosts for good. New connections work.
+    void drop_connections(const std::string& first, const std::string& second);
     // A host without power answers nothing, not even with a reset.
     void set_host_powered(const std::string& host, bool is_powered);
     bool has_unread_bytes(const std::string& source, const std::string& destination);

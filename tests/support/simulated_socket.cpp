@@ -51,6 +51,11 @@ public:
     void send_buffer(Buffer buffer) override { get_socket().queue_output(buffer.get_span()); }
     size_t get_queued_bytes() const override { return socket_->get_queued_size(); }
     SendState get_send_state() const override { return socket_->send_state_; }
+    uint64_t count_transferred_bytes() const override {
+        // Acknowledgments take no time. Only bulk links need the count.
+        if (socket_->traffic_class_ != TrafficClass::kBulk || !socket_->peer_) return 0;
+        return socket_->count_arrived_bytes() + socket_->peer_->count_arrived_bytes();
+    }
     void set_receive_paused(bool is_paused) override {
         if (std::exchange(get_socket().is_receive_paused_, is_paused) && !is_paused) socket_->schedule_delivery(0ns);
     }
@@ -219,6 +224,15 @@ void SimulatedSocket::unblock_large_packets() {
     retransmit();
 }
 
+void SimulatedSocket::drop_both_directions() {
+    if (!is_closed_) is_dropped_ = peer_->is_dropped_ = true;
+}
+
+uint64_t SimulatedSocket::count_arrived_bytes() {
+    if (!is_closed_) collect_arrived_packets();
+    return total_arrived_size_;
+}
+
 void SimulatedSocket::schedule_delivery(Duration delay) {
     if (is_closed_) return;
     network_->get_executor().schedule(delay, [self = shared_from_this(), network = network_] {
@@ -228,10 +242,12 @@ void SimulatedSocket::schedule_delivery(Duration delay) {
 }
 
 void SimulatedSocket::collect_arrived_packets() {
+    if (is_dropped_) return;
     const Duration limit = link_.block_count > 0 ? link_.blocked_since : scheduler_.get_elapsed_time();
     for (; !packets_.empty() && packets_.front().arrival_time <= limit && !packets_.front().is_blocked;
          packets_.pop_front()) {
         arrived_size_ += packets_.front().size;
+        total_arrived_size_ += packets_.front().size;
         peer_->send_state_.acknowledged_size += packets_.front().size;
         has_end_arrived_ |= packets_.front().size == 0;
     }

@@ -84,6 +84,8 @@ public:
     // Resumes after a partition or a power loss, as a retransmission does.
     void retransmit();
     void unblock_large_packets();
+    // No later packet arrives at either end.
+    void drop_both_directions();
 
 private:
     class Handle;
@@ -101,6 +103,7 @@ private:
     void receive_reset();
     void schedule_delivery(Duration delay);
     void collect_arrived_packets();
+    uint64_t count_arrived_bytes();
     void deliver_input();
     void deliver_bytes();
     size_t get_unread_size() const { return input_.size() - input_offset_; }
@@ -122,10 +125,12 @@ private:
     size_t input_offset_ = 0;
     size_t arrived_size_ = 0;
     SendState send_state_;
+    uint64_t total_arrived_size_ = 0;
     std::deque<Packet> packets_;
     Status end_reason_;  // Not OK once the end of the stream is in flight.
 
     bool has_end_arrived_ = false;
+    bool is_dropped_ = false;
     bool is_closed_ = false;
     bool is_detached_ = false;
     bool has_lost_power_ = false;

@@ -78,5 +78,34 @@ TEST_F(LocalSegmentsTest, DriveRefusesStripsWhile512MiBWaitForItsDisk) {
     EXPECT_EQ(simulation.run_task(runtime.executor, server.store_strip(key, strip)), Status());
 }
 
+TEST_F(LocalSegmentsTest, StoreOnSilentlyDroppedConnectionsFailsSoonAndItsRetrySucceeds) {
+    ASSERT_TRUE(simulation.run_task(get_executor(), store_segment(0)));
+    for (const DriveNodeConfig& drive : config.drives)
+        simulation.get_network().drop_connections("controller", drive.host);
+    const Instant start_time = get_executor().get_time();
+    EXPECT_FALSE(simulation.run_task(get_executor(), store_segment(1)));
+    EXPECT_LT(get_executor().get_time() - start_time, 6s);
+    simulation.run_for(100ms);
+    EXPECT_TRUE(simulation.run_task(get_executor(), store_segment(1)));
+}
+
+TEST_F(LocalSegmentsTest, StoreKeepsItsConnectionsOnASlowLinkAndWhileTheDrivesArePaused) {
+    simulation.get_network().options.window_size = 4 * kKiB;
+    ASSERT_TRUE(simulation.run_task(get_executor(), store_segment(0)));
+    simulation.get_network().set_interface_faults("controller", {.bandwidth = 15'000});
+    EXPECT_TRUE(simulation.run_task(get_executor(), store_segment(1)));
+
+    simulation.get_network().set_interface_faults("controller", {});
+    simulation.run_for(10s);
+    simulation.get_network().options.window_size = kMiB;
+    for (const auto& drive : drives) drive->get_process().pause(ClockMode::kRunning);
+    TaskScope stores(get_executor());
+    bool is_stored = false;
+    stores.spawn(forward_result(store_segment(2), [&](bool result) { is_stored = result; }));
+    simulation.run_for(15s);
+    for (const auto& drive : drives) drive->get_process().resume();
+    EXPECT_TRUE(simulation.run_until([&] { return is_stored; }, 1s));
+}
+
 }  // namespace
 }  // namespace vdarray
