@@ -1,6 +1,7 @@
 #include "admin/replica_report.h"
 
 #include "common/unix_time.h"
+#include "encryption/key_file.h"
 
 namespace vdarray {
 namespace {
@@ -18,6 +19,7 @@ Json describe_replica(const Config& config, const ArrayStatus& status, const Hea
         {"is_stale", report.is_replica_stale},
         {"restore_point", describe_time(replica.point_time_ms)},
         {"oldest_restore_point", describe_time(replica.oldest_point_time_ms)},
+        {"key_id", replica.key_id == 0 ? Json() : Json(format_key_id(replica.key_id))},
         {"remaining_bytes", replica.remaining_bytes},
         {"pinned_bytes", replica.pinned_bytes},
         {"is_failing", !replica.copy_error.empty() || !replica.drive_error.empty() || !replica.retention_error.empty()},

@@ -79,8 +79,9 @@ Json describe_members(BlockingController& controller, const Catalog& catalog,
              {"creation_time", format_unix_time(snapshot->creation_time_ms)},
              {"size_bytes", member.size_bytes},
              {"exclusive_bytes", is_size_known ? Json(exclusive.sizes[member.get_dataset()]) : Json()},
-             {"lock_end_time",
-              snapshot->lock_end_time_ms > time_ms ? Json(format_unix_time(snapshot->lock_end_time_ms)) : Json()},
+             {"lock_end_time", snapshot->lock_end_time_ms > time_ms
+                                   ? Json(format_unix_time(estimate_lock_end_time_ms(catalog, *snapshot, time_ms)))
+                                   : Json()},
              {"is_scheduled", snapshot->is_scheduled},
              {"namespace_id", member.id != source->id ? Json(member.id) : Json()},
              {"wwid", member.id != source->id ? Json(format_wwid(catalog, member.id)) : Json()},

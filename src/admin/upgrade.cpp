@@ -26,9 +26,10 @@ std::vector<std::pair<std::string, Release>> list_node_releases(const Config& co
         releases.emplace_back(config.controllers[index].name, status.controllers[index].release);
     for (size_t index = 0; index < status.drives.size(); ++index)
         releases.emplace_back(config.drives[index].name, status.drives[index].release);
-    // A spare that is down can be a replaced drive that never returns, so it does not delay the finalization.
+    // A replaced drive that is down may never return, so it does not delay the finalization.
     for (const SpareStatus& spare : status.spares) {
-        if (spare.state != SpareState::kDown) releases.emplace_back(spare.node.name, spare.release);
+        if (spare.state != SpareState::kDown || !spare.was_replaced)
+            releases.emplace_back(spare.node.name, spare.release);
     }
     return releases;
 }

@@ -81,7 +81,8 @@ Obstacles list_controller_obstacles(const Json& controller, const Json& peer) {
                                         get_node_name(peer), peer.at("state").get<std::string>()));
     }
     if (controller.value("is_key_missing", false)) {
-        obstacles.push_back(fmt::format("the encryption.key_file of {} lacks the array's key; put the key back", name));
+        obstacles.push_back(
+            fmt::format("the encryption.key_file or key_command of {} lacks the array's key; put the key back", name));
     }
     if (const auto hosts = controller.value("single_path_hosts", std::vector<std::string>()); !hosts.empty()) {
         obstacles.push_back(

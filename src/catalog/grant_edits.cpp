@@ -40,6 +40,22 @@ Status check_has_secret(const Catalog& catalog, const Host& host) {
                       entry->first);
 }
 
+Status add_grants(Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
+    std::vector<VolumeId> new_ids;
+    std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(new_ids));
+    const bool follows_revocation =
+        std::ranges::any_of(new_ids, [&](VolumeId id) { return find_volume_entry(catalog, id)->has_revoked_grant; });
+    set_grant_versions(host, new_ids, follows_revocation ? catalog.version + 1 : 0);
+    std::erase_if(host.revoked_volumes, [&ids](VolumeId id) { return ids.contains(id); });
+    host.granted_volumes.insert(host.granted_volumes.end(), new_ids.begin(), new_ids.end());
+    std::ranges::sort(host.granted_volumes);
+    for (const VolumeId id : new_ids) {
+        const Volume& volume = *find_volume_entry(catalog, id);
+        if (volume.has_revoked_grant) RETURN_IF_ERROR(assign_namespace_id(catalog, host, volume));
+    }
+    return {};
+}
+
 }  // namespace
 
 void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
@@ -56,20 +72,13 @@ void revoke_volumes(Catalog& catalog, Host& host, absl::FunctionRef<bool(VolumeI
 }
 
 Status grant_volumes(Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
-    std::vector<VolumeId> new_ids;
-    std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(new_ids));
-    if (!new_ids.empty()) RETURN_IF_ERROR(check_has_secret(catalog, host));
-    const bool follows_revocation =
-        std::ranges::any_of(new_ids, [&](VolumeId id) { return find_volume_entry(catalog, id)->has_revoked_grant; });
-    set_grant_versions(host, new_ids, follows_revocation ? catalog.version + 1 : 0);
-    std::erase_if(host.revoked_volumes, [&ids](VolumeId id) { return ids.contains(id); });
-    host.granted_volumes.insert(host.granted_volumes.end(), new_ids.begin(), new_ids.end());
-    std::ranges::sort(host.granted_volumes);
-    for (const VolumeId id : new_ids) {
-        const Volume& volume = *find_volume_entry(catalog, id);
-        if (volume.has_revoked_grant) RETURN_IF_ERROR(assign_namespace_id(catalog, host, volume));
-    }
-    return {};
+    if (!std::ranges::includes(host.granted_volumes, ids)) RETURN_IF_ERROR(check_has_secret(catalog, host));
+    return add_grants(catalog, host, ids);
+}
+
+Status restart_grants(Catalog& catalog, Host& host, const std::set<VolumeId>& ids) {
+    revoke_volumes(catalog, host, [&ids](VolumeId id) { return ids.contains(id); });
+    return add_grants(catalog, host, ids);
 }
 
 Status renew_namespace_ids(Catalog& catalog, const Volume& volume) {

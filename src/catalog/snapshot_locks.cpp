@@ -15,11 +15,6 @@ bool is_locked(const Snapshot& snapshot, uint64_t time_ms) {
     return snapshot.lock_end_time_ms > time_ms && snapshot.state != SnapshotState::kDeleting;
 }
 
-Status make_lock_error(std::string_view name, const Snapshot& snapshot) {
-    return make_error(StatusCode::kFailedPrecondition, "{} cannot be deleted, because snapshot {} is locked until {}",
-                      name, snapshot.name, format_unix_time(snapshot.lock_end_time_ms));
-}
-
 // Returns an upper bound of the lock's duration if it cannot have begun by `time_ms`.
 std::optional<uint64_t> find_future_lock_duration_ms(const Snapshot& snapshot, uint64_t time_ms) {
     if (!is_locked(snapshot, time_ms)) return std::nullopt;
@@ -30,20 +25,41 @@ std::optional<uint64_t> find_future_lock_duration_ms(const Snapshot& snapshot, u
     return end_time_ms > time_ms + duration_ms + kMaxClockSkewMs ? std::optional(duration_ms) : std::nullopt;
 }
 
+Status make_lock_error(std::string_view name, const Catalog& catalog, const Snapshot& snapshot, uint64_t time_ms) {
+    return make_error(StatusCode::kFailedPrecondition, "{} cannot be deleted, because snapshot {} is locked until {}",
+                      name, snapshot.name, format_unix_time(estimate_lock_end_time_ms(catalog, snapshot, time_ms)));
+}
+
 }  // namespace
+
+uint64_t estimate_lock_end_time_ms(const Catalog& catalog, const Snapshot& snapshot, uint64_t time_ms) {
+    const std::optional<uint64_t> duration_ms = find_future_lock_duration_ms(snapshot, time_ms);
+    if (!duration_ms) return snapshot.lock_end_time_ms;
+    const auto age = catalog.future_lock_ages_ms.find(snapshot.lock_end_time_ms);
+    return time_ms + *duration_ms -
+           (age == catalog.future_lock_ages_ms.end() ? 0 : std::min(age->second, *duration_ms));
+}
 
 Status lock_snapshot(Catalog& catalog, Generation generation, uint64_t time_ms, uint64_t lock_seconds) {
     const uint64_t end_time_ms = time_ms + 1000 * lock_seconds;
     uint64_t previous_time_ms = 0;
+    uint64_t estimated_time_ms = 0;
     edit_snapshots(catalog, [&](Snapshot& snapshot) {
         if (snapshot.generation != generation || snapshot.state == SnapshotState::kDeleting) return;
         previous_time_ms = snapshot.lock_end_time_ms;
+        estimated_time_ms = estimate_lock_end_time_ms(catalog, snapshot, time_ms);
         if (previous_time_ms > end_time_ms) return;
         snapshot.lock_end_time_ms = end_time_ms;
         // list_future_locks() relies on no lock beginning before its snapshot.
         if (snapshot.creation_time_ms > time_ms + kMaxClockSkewMs) snapshot.creation_time_ms = time_ms;
     });
     if (previous_time_ms <= end_time_ms) return {};
+    if (estimated_time_ms != previous_time_ms) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "the snapshot's lock began in the future, so a clock is or was wrong; it cannot be changed "
+                          "until it ends, at about {}",
+                          format_unix_time(estimated_time_ms));
+    }
     return make_error(StatusCode::kFailedPrecondition,
                       "the snapshot is locked until {}, and a lock can only be extended",
                       format_unix_time(previous_time_ms));
@@ -54,7 +70,7 @@ Status check_is_unlocked(const Catalog& catalog, const Volume& volume, uint64_t 
         if (!is_locked(snapshot, time_ms)) continue;
         if (volume.is_snapshot() ? snapshot.generation == volume.generation
                                  : snapshot.find_member(volume.id) != nullptr)
-            return make_lock_error(volume.name, snapshot);
+            return make_lock_error(volume.name, catalog, snapshot, time_ms);
     }
     return {};
 }
@@ -86,7 +102,8 @@ Status delete_unlocked_snapshots(Catalog& catalog, const std::vector<std::string
     RETURN_IF_ERROR(references.status());
     std::set<VolumeDataset> datasets;
     for (const auto& [snapshot, source] : *references) {
-        if (is_locked(*snapshot, time_ms)) return make_lock_error(source->name + '@' + snapshot->name, *snapshot);
+        if (is_locked(*snapshot, time_ms))
+            return make_lock_error(source->name + '@' + snapshot->name, catalog, *snapshot, time_ms);
         datasets.insert({snapshot->find_member(source->id)->branch, snapshot->generation});
     }
     delete_snapshot_members(catalog, datasets);

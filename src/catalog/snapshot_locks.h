@@ -10,6 +10,9 @@ namespace vdarray {
 
 constexpr uint64_t kMaxLockSeconds = 366 * 24h / 1s;
 
+// Returns Snapshot::lock_end_time_ms or, for a lock that began after the Unix time `time_ms`, the time at which
+// end_future_locks() ends it if the array keeps running.
+uint64_t estimate_lock_end_time_ms(const Catalog& catalog, const Snapshot& snapshot, uint64_t time_ms);
 // Locks every member of the pending or active snapshot with `generation`. `time_ms` is the current Unix time.
 Status lock_snapshot(Catalog& catalog, Generation generation, uint64_t time_ms, uint64_t lock_seconds);
 // Fails if `volume` is a locked snapshot, or a volume that has one.

@@ -146,8 +146,7 @@ Status undelete_volume(Catalog& catalog, const std::string& name, std::optional<
     // Each grant begins anew, so that the requests from before the deletion remain refused.
     for (auto& [host_name, host] : catalog.hosts) {
         if (!std::ranges::binary_search(host.granted_volumes, volume_id)) continue;
-        revoke_volumes(catalog, host, [volume_id](VolumeId other) { return other == volume_id; });
-        RETURN_IF_ERROR(grant_volumes(catalog, host, {volume_id}));
+        RETURN_IF_ERROR(restart_grants(catalog, host, {volume_id}));
     }
     return {};
 }

@@ -26,6 +26,9 @@ Result<ExportReport> write_image(const std::string& config_path, ExportOptions o
 }
 
 Json describe_export(const std::string& name, const std::filesystem::path& path, const ExportReport& report) {
+    Json lost_ranges = Json::array();
+    for (const auto& [offset, size] : report.lost_ranges)
+        lost_ranges.push_back({{"offset", offset}, {"size_bytes", size}});
     return {{"name", name},
             {"path", path.string()},
             {"array_id", fmt::format("{:016x}", report.array_id)},
@@ -36,7 +39,8 @@ Json describe_export(const std::string& name, const std::filesystem::path& path,
             {"size_bytes", report.size_bytes},
             {"data_bytes", report.data_bytes},
             {"read_bytes", report.read_bytes},
-            {"request_count", report.request_count}};
+            {"request_count", report.request_count},
+            {"lost_ranges", lost_ranges}};
 }
 
 void print_export(const Json& result) {
@@ -48,6 +52,10 @@ void print_export(const Json& result) {
          {"Hold", format_cell(result.at("hold"))},
          {"Size", fmt::format("{}, with {} of data", format_size(result.at("size_bytes")),
                               format_size_cell(result.at("data_bytes")))}});
+    for (const Json& range : result.at("lost_ranges")) {
+        fmt::print(stderr, "warning: the image has zeros for {} lost bytes at offset {}\n",
+                   range.at("size_bytes").dump(), range.at("offset").dump());
+    }
 }
 
 }  // namespace
@@ -66,6 +74,8 @@ void add_volume_export_command(CLI::App& parent) {
         add_value<std::optional<VolumeId>>(command, "--id", "ID", "Id of the volume, if a deleted one has its name");
     command.get_option("--id")->check(make_non_empty_check());
     const auto may_replace = add_flag(command, "--force", "Replace FILE if it exists");
+    const auto skips_lost_sectors =
+        add_flag(command, "--skip-lost-sectors", "Write zeros for the sectors that the array has lost, and list them");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
     set_action(command, [=] {
         if (*file_name == "-")
@@ -73,7 +83,7 @@ void add_volume_export_command(CLI::App& parent) {
         // Loading the configuration changes the working directory.
         const std::filesystem::path path = std::filesystem::absolute(*file_name);
         const Result<ExportReport> report =
-            write_image(*config_path, {*name, *selection, *volume_id}, path, *may_replace);
+            write_image(*config_path, {*name, *selection, *volume_id, *skips_lost_sectors}, path, *may_replace);
         RETURN_IF_ERROR(report.status());
         const Json result = describe_export(*name, path, *report);
         *is_json ? fmt::print("{}\n", format_json(result)) : print_export(result);

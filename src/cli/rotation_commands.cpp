@@ -27,7 +27,15 @@ std::optional<Json> wait_for_encryption_status(const AdminClient& client, const 
     return wait_until(is_satisfied, timeout, 50ms) ? std::make_optional(encryption) : std::nullopt;
 }
 
-// Succeeds once the replica, if the array has one, has every change that was acknowledged before this call.
+// A controller that still reports the previous key of the array has a newer one in its file.
+bool has_current_key(const Json& replica, const Json& encryption) {
+    const Json key_id = replica.value("key_id", Json());
+    return !key_id.is_null() && !encryption.is_null() && key_id == encryption.at("key_id") &&
+           std::ranges::count(encryption.at("newest_key_ids"), key_id) > 0;
+}
+
+// Succeeds once the replica, if the array has one, has the current key, or every change that was acknowledged before
+// this call. Release 0.6 reports only the latter.
 Status wait_until_key_is_replicated(const AdminClient& client) {
     const auto start_time = std::chrono::steady_clock::now();
     const auto is_replicated = [&] {
@@ -35,7 +43,7 @@ Status wait_until_key_is_replicated(const AdminClient& client) {
         const Result<Json> status = client.get_status();
         if (!status.ok()) return false;
         const Json replica = status->value("replica", Json());
-        return replica.is_null() ||
+        return replica.is_null() || has_current_key(replica, status->at("encryption")) ||
                (!replica.at("restore_point").is_null() && replica.at("lag_seconds").get<double>() < elapsed.count());
     };
     if (wait_until(is_replicated, kActivationTimeout, 50ms)) return {};

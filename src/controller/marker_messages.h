@@ -31,12 +31,13 @@ struct MarkerReport {
     ShardId shard = 0;
     MarkerOutcome outcome = MarkerOutcome::kPending;
     ShardPosition position;
-    bool is_flushed = false;       // A marker would cause no flush.
-    Duration restore_point_age{};  // See ShardStatus.
-    std::optional<Root> root;      // Once MarkerStep::kCollect is done.
-    bool is_partial = false;       // Likewise. See HeldRoot.
+    bool is_flushed = false;                   // A marker would cause no flush.
+    Duration restore_point_age{};              // See ShardStatus.
+    std::optional<Root> root;                  // Once MarkerStep::kCollect is done.
+    bool is_partial = false;                   // Likewise. See HeldRoot.
+    std::optional<RestorePointId> damaged_id;  // See RestorePointAuditor.
 
-    VDARRAY_TAGGED_FIELDS(shard, outcome, position, is_flushed, restore_point_age, root, is_partial)
+    VDARRAY_TAGGED_FIELDS(shard, outcome, position, is_flushed, restore_point_age, root, is_partial, damaged_id)
 };
 
 // Every shard that the receiver owns answers at once. The leader repeats a step that is pending.

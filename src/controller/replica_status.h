@@ -6,6 +6,7 @@
 #include "common/codec.h"
 #include "common/config.h"
 #include "common/types.h"
+#include "format/encryption_state.h"
 
 namespace vdarray {
 
@@ -19,6 +20,7 @@ struct ReplicaProgress {
     uint64_t point_time_ms = 0;     // RestorePointManifest::time_ms of the newest one.
     uint64_t complete_time_ms = 0;  // It has every change that was acknowledged before. Later, if the array was idle.
     std::string location;           // See get_replica_location. Empty from release 0.6.
+    KeyId key_id = 0;               // See PublishedPoint. 0 from release 0.6.
 
     bool is_of_other_replica(const Config& config) const {
         return config.replica.is_enabled() && !location.empty() && location != get_replica_location(config);
@@ -28,7 +30,7 @@ struct ReplicaProgress {
     Duration get_lag(uint64_t now_ms, uint64_t array_creation_time_ms) const {
         return (now_ms - std::min(now_ms, point_time_ms == 0 ? array_creation_time_ms : complete_time_ms)) * 1ms;
     }
-    VDARRAY_TAGGED_FIELDS(point_time_ms, complete_time_ms, location)
+    VDARRAY_TAGGED_FIELDS(point_time_ms, complete_time_ms, location, key_id)
 };
 
 struct ReplicaStatus {
@@ -41,9 +43,10 @@ struct ReplicaStatus {
     std::string copy_error;             // Of the last attempt.
     std::string drive_error;            // Other drives copy that drive's strips.
     std::string retention_error;
+    KeyId key_id = 0;  // See ReplicaProgress.
 
     VDARRAY_TAGGED_FIELDS(point_time_ms, lag, is_current, oldest_point_time_ms, remaining_bytes, pinned_bytes,
-                          copy_error, drive_error, retention_error)
+                          copy_error, drive_error, retention_error, key_id)
 };
 
 }  // namespace vdarray

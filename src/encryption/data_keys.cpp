@@ -34,13 +34,13 @@ bool run_key_wrap(const EncryptionKey& key, bool is_wrapping, ByteSpan input, ui
 Status make_missing_key_error(KeyId id, const KeyList& file_keys) {
     if (file_keys.empty()) {
         return make_error(StatusCode::kFailedPrecondition,
-                          "the array is encrypted with key {:016x}, and encryption.key_file is not set; set it to a "
-                          "file with that key",
+                          "the array is encrypted with key {:016x}, and neither encryption.key_file nor "
+                          "encryption.key_command is set; set one that gives that key",
                           id);
     }
     return make_error(StatusCode::kFailedPrecondition,
-                      "wrong key: the array is encrypted with key {:016x}, and encryption.key_file has only {:016x}; "
-                      "add the array's key to that file",
+                      "wrong key: the array is encrypted with key {:016x}, and encryption.key_file or key_command "
+                      "gives only {:016x}; add the array's key there",
                       id, fmt::join(compute_key_ids(file_keys), ", "));
 }
 

@@ -98,4 +98,8 @@ std::vector<KeyId> compute_key_ids(const KeyList& keys) {
 
 std::string format_key_id(KeyId id) { return fmt::format("{:016x}", id); }
 
+const char* describe_key_source(const Config::Encryption& settings) {
+    return settings.key_command.empty() ? "encryption.key_file" : "the output of encryption.key_command";
+}
+
 }  // namespace vdarray

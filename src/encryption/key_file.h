@@ -13,6 +13,8 @@ namespace vdarray {
 Result<KeyList> parse_key_file(const std::string& text);
 // Blocks.
 Result<KeyList> read_key_file(const std::filesystem::path& path);
+// Names the setting that gives the keys, for messages.
+const char* describe_key_source(const Config::Encryption& settings);
 // From key_file or key_command, one of which must be set. Blocks.
 Result<KeyList> read_configured_keys(const Config::Encryption& settings);
 

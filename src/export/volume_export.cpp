@@ -190,6 +190,13 @@ private:
             key};
     }
 
+    // The offsets of consecutive calls ascend.
+    void record_lost_sector(uint64_t offset) {
+        const auto last = report_.lost_ranges.rbegin();
+        const bool is_adjacent = last != report_.lost_ranges.rend() && last->first + last->second == offset;
+        report_.lost_ranges[is_adjacent ? last->first : offset] += kSectorSize;
+    }
+
     // See IncompleteBlock.
     Task<Status> copy_incomplete_block(ShardReader& reader, const RunMerger& merger, const VersionFilter& filter,
                                        EntryStack stack) {
@@ -208,9 +215,16 @@ private:
             if (sources.fallback == IncompleteBlock::Fallback::kNone) block.mark_sectors_lost(kAllSectors);
             if (sources.fallback != IncompleteBlock::Fallback::kOlderEntries) break;
         }
-        if (block.lost_sectors != 0)
-            co_return make_error(StatusCode::kDataLoss, "the array lost sectors of the block at offset {}",
+        if (block.lost_sectors != 0 && !options_.skips_lost_sectors) {
+            co_return make_error(StatusCode::kDataLoss,
+                                 "the array lost sectors of the block at offset {}, for which --skip-lost-sectors "
+                                 "writes zeros",
                                  get_block_offset(key));
+        }
+        for (size_t sector = 0; sector < kBlockSize / kSectorSize; ++sector) {
+            if ((block.lost_sectors >> sector & 1) != 0)
+                record_lost_sector(get_block_offset(key) + sector * kSectorSize);
+        }
         co_return has_nonzero_byte(block) ? file_.write_bytes(get_block_offset(key), block.data) : Status();
     }
 

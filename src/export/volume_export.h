@@ -10,6 +10,7 @@ struct ExportOptions {
     std::string name;  // VOLUME or VOLUME@SNAPSHOT.
     ArraySelection selection;
     std::optional<VolumeId> volume_id;  // Chooses among the existing and deleted volumes of that name.
+    bool skips_lost_sectors = false;    // Leaves zeros in their place.
     std::function<void(double fraction, uint64_t read_bytes)> on_progress;
 };
 
@@ -23,6 +24,7 @@ struct ExportReport {
     uint64_t data_bytes = 0;  // Of its stored blocks, uncompressed.
     uint64_t read_bytes = 0;  // Of the requests for those blocks.
     uint64_t request_count = 0;
+    std::map<uint64_t, uint64_t> lost_ranges;  // Sizes in bytes by offset. See ExportOptions::skips_lost_sectors.
 };
 
 // Only reads the buckets. Leaves `file` uncommitted.

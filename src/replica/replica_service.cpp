@@ -50,7 +50,8 @@ ReplicaStatus ReplicaService::get_status() const {
             .pinned_bytes = pinned_bytes_,
             .copy_error = std::string(get_message(copy_status_)),
             .drive_error = dispatcher_.describe_drive_fault(),
-            .retention_error = std::string(get_message(retention_status_))};
+            .retention_error = std::string(get_message(retention_status_)),
+            .key_id = options_.progress.key_id};
 }
 
 Task<> ReplicaService::run_copies() {
@@ -60,7 +61,13 @@ Task<> ReplicaService::run_copies() {
         Status status = co_await check_replica();
         if (status.ok() && is_copy_due()) {
             status = co_await copy_point(options_.get_newest_point());
-            if (status.ok()) next_copy_time_ = start_time + options_.config.replica.interval;
+            if (status.ok()) {
+                next_copy_time_ = start_time + options_.config.replica.interval;
+                failed_copies_.reset();
+            } else {
+                record_copy_status(status);
+                co_await clean_up_failed_copies();
+            }
         }
         record_copy_status(status);
         if (!status.ok()) {
@@ -70,6 +77,32 @@ Task<> ReplicaService::run_copies() {
         backoff.reset();
         while (!is_copy_due() && executor.get_time() < start_time + kCheckInterval) co_await sleep_for(kPollInterval);
     }
+}
+
+// It runs between two copies, so no later one refers to a segment that the array's newest restore point has dropped. It
+// uses the restore point of one interval earlier, so that a failed upload of an older manifest has had time to appear.
+Task<> ReplicaService::clean_up_failed_copies() {
+    const Instant now = replica_.executor.get_time();
+    if (failed_copies_ && now < failed_copies_->cleanup_time) co_return;
+    Result<PointSegments> newest =
+        co_await segment_reader_.read_from_array(options_.get_newest_point()->manifest, copier_.get_copied_segments());
+    if (!newest.ok()) co_return;
+    if (failed_copies_) retention_status_ = co_await delete_abandoned_strips(failed_copies_->segments);
+    const Duration interval = get_sweep_interval(*newest);
+    failed_copies_ = {*std::move(newest), replica_.executor.get_time() + interval};
+}
+
+Task<Status> ReplicaService::delete_abandoned_strips(PointSegments later_point) {
+    CO_RETURN_IF_ERROR(co_await check_bucket_is_separate());
+    const Result<ManifestKeys> keys = co_await list_manifests();
+    CO_RETURN_IF_ERROR(keys.status());
+    CO_RETURN_IF_ERROR(keys->check_has_no_fork());
+    if (options_.runtime.is_fork_running()) co_return Status();
+    Result<RestorePointManifest> newest = RestorePointManifest();
+    if (!keys->own_keys.empty()) newest = co_await read_restore_point_manifest(replica_, keys->own_keys.back());
+    CO_RETURN_IF_ERROR(newest.status());
+    copier_.set_copied_segments(point_segments_);
+    co_return co_await delete_unreferenced_strips(replica_, std::move(newest->shard_roots), std::move(later_point));
 }
 
 bool ReplicaService::is_copy_due() const {
@@ -141,7 +174,10 @@ Task<Status> ReplicaService::load_newest_point() {
     const uint64_t time_ms =
         inherited.point_time_ms == manifest->time_ms ? inherited.complete_time_ms : manifest->time_ms;
     copier_.set_copied_segments(*segments);
-    set_point(std::make_shared<PublishedPoint>(PublishedPoint{*std::move(manifest), time_ms}), *std::move(segments));
+    const Result<Catalog> catalog = decode_catalog(manifest->catalog_root.checkpoint.state);
+    const KeyId key_id = catalog.ok() ? catalog->encryption.key_id : 0;
+    set_point(std::make_shared<PublishedPoint>(PublishedPoint{*std::move(manifest), time_ms, key_id}),
+              *std::move(segments));
     co_return Status();
 }
 
@@ -152,6 +188,13 @@ Task<Result<bool>> ReplicaService::is_manifest_listed(RestorePointKey key) const
     CO_RETURN_IF_ERROR(page.status());
     co_return std::ranges::any_of(page->objects,
                                   [&](const FileEntry& object) { return object.name == name && !object.is_archived; });
+}
+
+Status ReplicaService::ManifestKeys::check_has_no_fork() const {
+    if (!foreign_key) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a fork of the array has uploaded {}; stop that fork, and delete the manifests of its timeline",
+                      format_restore_point_key(*foreign_key));
 }
 
 Task<Result<ReplicaService::ManifestKeys>> ReplicaService::list_manifests() const {
@@ -226,7 +269,7 @@ void ReplicaService::set_point(PublishedPointPointer point, PointSegments segmen
     point_ = std::move(point);
     point_segments_ = std::move(segments);
     options_.progress = point_ ? ReplicaProgress{point_->manifest.time_ms, point_->complete_time_ms,
-                                                 get_replica_location(options_.config)}
+                                                 get_replica_location(options_.config), point_->key_id}
                                : ReplicaProgress{};
 }
 
@@ -252,13 +295,13 @@ Task<> ReplicaService::run_sweeps() {
     while (true) {
         while (!point_) co_await sleep_for(kPollInterval);
         retention_status_ = co_await sweep_replica();
-        co_await sleep_for(get_sweep_interval());
+        co_await sleep_for(get_sweep_interval(point_segments_));
     }
 }
 
-Duration ReplicaService::get_sweep_interval() const {
+Duration ReplicaService::get_sweep_interval(const PointSegments& point) const {
     size_t segment_count = 0;
-    for (const auto& shard : point_segments_) segment_count += shard->segments.size();
+    for (const auto& shard : point) segment_count += shard->segments.size();
     return std::max<Duration>(std::min(kMaxBaseSweepInterval, options_.config.replica.retention / 2),
                               kSweepIntervalPerSegment * segment_count);
 }
@@ -290,12 +333,7 @@ Task<Result<ReplicaService::OldestPoint>> ReplicaService::expire_points(RestoreP
     CO_RETURN_IF_ERROR(co_await check_bucket_is_separate());
     Result<ManifestKeys> keys = co_await list_manifests();
     CO_RETURN_IF_ERROR(keys.status());
-    if (keys->foreign_key) {
-        co_return make_error(
-            StatusCode::kFailedPrecondition,
-            "a fork of the array has uploaded {}; stop that fork, and delete the manifests of its timeline",
-            format_restore_point_key(*keys->foreign_key));
-    }
+    CO_RETURN_IF_ERROR(keys->check_has_no_fork());
     std::erase_if(keys->own_keys, [&](const RestorePointKey& key) { return key > newest_key; });
     if (keys->own_keys.empty() || options_.runtime.is_fork_running()) co_return OldestPoint();
     const uint64_t now_ms = replica_.executor.get_unix_time_ms();

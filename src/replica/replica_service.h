@@ -34,6 +34,8 @@ public:
 
 private:
     struct ManifestKeys {
+        Status check_has_no_fork() const;
+
         std::vector<RestorePointKey> own_keys;
         std::optional<RestorePointKey> foreign_key;  // A fork of the array has uploaded it.
     };
@@ -43,7 +45,15 @@ private:
         PointSegments segments;
     };
 
+    struct FailedCopies {
+        PointSegments segments;  // Of the array's newest restore point after the first failure or the last cleanup.
+        Instant cleanup_time;
+    };
+
     Task<> run_copies();
+    // Call after each failed copy.
+    Task<> clean_up_failed_copies();
+    Task<Status> delete_abandoned_strips(PointSegments later_point);
     bool is_copy_due() const;
     // Finds the replica's newest restore point, or checks that it is still there.
     Task<Status> check_replica();
@@ -65,7 +75,7 @@ private:
     Task<Status> sweep_replica();
     // Gives the oldest remaining restore point, or no segments if no strip is due for deletion.
     Task<Result<OldestPoint>> expire_points(RestorePointKey newest_key);
-    Duration get_sweep_interval() const;
+    Duration get_sweep_interval(const PointSegments& point) const;
 
     const Options options_;
     RequestPolicy request_policy_;
@@ -77,6 +87,7 @@ private:
     PublishedPointPointer point_;  // The newest complete one in the replica, or null.
     PointSegments point_segments_;
     Instant next_copy_time_ = Instant::min();
+    std::optional<FailedCopies> failed_copies_;  // Absent if the last copy has succeeded.
     uint64_t oldest_point_time_ms_ = 0;
     uint64_t pinned_bytes_ = 0;
     Status copy_status_;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "controller/data_path/stored_roots.h"
 #include "io/object_listing.h"
 #include "log/restore_point_manifests.h"
 #include "rpc/node_directory.h"
@@ -23,10 +24,15 @@ Task<Status> delete_objects(Runtime replica, std::span<const std::string> keys) 
     co_return Status();
 }
 
+// True if neither `point` nor a later restore point refers to the strip.
+bool is_dropped(const StripKey& key, const PointSegments& point) {
+    return key.shard < point.size() && key.segment < point[key.shard]->checkpoint.segment_floor &&
+           !point[key.shard]->contains_segment(key.segment);
+}
+
 // A forced takeover can return to a checkpoint that precedes `oldest`.
 bool is_expired(const StripKey& key, const PointSegments& newest, const PointSegments& oldest) {
-    return key.shard < oldest.size() && key.segment < oldest[key.shard]->checkpoint.segment_floor &&
-           !oldest[key.shard]->contains_segment(key.segment) && !newest[key.shard]->contains_segment(key.segment);
+    return is_dropped(key, oldest) && !newest[key.shard]->contains_segment(key.segment);
 }
 
 bool contains_readable_strip(const PointSegments& point, const StripKey& key, const FileEntry& object) {
@@ -41,22 +47,29 @@ uint64_t count_strips(const PointSegments& point) {
     return count;
 }
 
-Task<Status> sweep_drive(Runtime replica, uint16_t drive, const PointSegments& newest, const PointSegments& oldest,
-                         SweepResult& result) {
-    ObjectPager pager(replica.object_store, get_drive_prefix(newest.front()->address.array_id, drive));
+// Sees each strip once, and returns true if it must be deleted.
+using StripVisitor = std::function<bool(const StripKey&, const FileEntry&)>;
+
+Task<Status> sweep_drive(Runtime replica, std::string prefix, const StripVisitor& visitor, Status& deletion_status) {
+    ObjectPager pager(replica.object_store, std::move(prefix));
     while (!pager.is_finished()) {
         const auto page = co_await retry_request(replica.random, [&] { return pager.read_next_page(); });
         CO_RETURN_IF_ERROR(page.status());
-        std::vector<std::string> expired_keys;
+        std::vector<std::string> deleted_keys;
         for (const FileEntry& object : *page) {
             const std::optional<StripKey> key = parse_object_key(object.name);
-            if (!key || key->shard >= newest.size()) continue;
-            result.absent_strip_count -= contains_readable_strip(newest, *key, object);
-            result.absent_oldest_strip_count -= contains_readable_strip(oldest, *key, object);
-            if (is_expired(*key, newest, oldest)) expired_keys.push_back(object.name);
+            if (key && visitor(*key, object)) deleted_keys.push_back(object.name);
         }
-        if (result.deletion_status.ok()) result.deletion_status.Update(co_await delete_objects(replica, expired_keys));
+        if (deletion_status.ok()) deletion_status.Update(co_await delete_objects(replica, deleted_keys));
     }
+    co_return Status();
+}
+
+Task<Status> sweep_all_drives(Runtime replica, ArrayId array_id, StripVisitor visitor, Status& deletion_status) {
+    std::vector<Task<Status>> sweeps;
+    while (sweeps.size() < replica.directory->get_drive_count())
+        sweeps.push_back(sweep_drive(replica, get_drive_prefix(array_id, sweeps.size()), visitor, deletion_status));
+    for (const Status& status : co_await await_all(std::move(sweeps))) CO_RETURN_IF_ERROR(status);
     co_return Status();
 }
 
@@ -96,11 +109,28 @@ Task<Result<RestorePointManifest>> delete_expired_manifests(Runtime replica, std
 
 Task<Result<SweepResult>> sweep_strips(Runtime replica, PointSegments newest, PointSegments oldest) {
     SweepResult result{count_strips(newest), count_strips(oldest)};
-    std::vector<Task<Status>> sweeps;
-    while (sweeps.size() < replica.directory->get_drive_count())
-        sweeps.push_back(sweep_drive(replica, sweeps.size(), newest, oldest, result));
-    for (const Status& status : co_await await_all(std::move(sweeps))) CO_RETURN_IF_ERROR(status);
+    const StripVisitor visitor = [&](const StripKey& key, const FileEntry& object) {
+        result.absent_strip_count -= contains_readable_strip(newest, key, object);
+        result.absent_oldest_strip_count -= contains_readable_strip(oldest, key, object);
+        return is_expired(key, newest, oldest);
+    };
+    const ArrayId array_id = newest.front()->address.array_id;
+    CO_RETURN_IF_ERROR(co_await sweep_all_drives(replica, array_id, visitor, result.deletion_status));
     co_return result;
+}
+
+Task<Status> delete_unreferenced_strips(Runtime replica, std::vector<Root> newest_roots, PointSegments later_point) {
+    // A segment of an earlier manifest is below the floor, or precedes the footer of the run that replaced it.
+    std::vector<SegmentId> max_referenced_ids(later_point.size());
+    for (const Root& root : newest_roots)
+        max_referenced_ids.at(root.shard) = std::max(root.checkpoint.segment_floor, get_max_segment_id(root));
+    const StripVisitor is_unreferenced = [&](const StripKey& key, const FileEntry& /*object*/) {
+        return is_dropped(key, later_point) && key.segment > max_referenced_ids[key.shard];
+    };
+    Status deletion_status;
+    const ArrayId array_id = later_point.front()->address.array_id;
+    CO_RETURN_IF_ERROR(co_await sweep_all_drives(replica, array_id, is_unreferenced, deletion_status));
+    co_return deletion_status;
 }
 
 }  // namespace vdarray

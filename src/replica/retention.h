@@ -29,4 +29,8 @@ struct SweepResult {
 // Lists every strip in the replica. Deletes those that precede `oldest`, unless that is empty.
 Task<Result<SweepResult>> sweep_strips(Runtime replica, PointSegments newest, PointSegments oldest);
 
+// Deletes the strips that only failed copies needed: those that follow `newest_roots`, and that `later_point` has
+// dropped. `newest_roots` are those of the replica's newest manifest, or empty if it has none.
+Task<Status> delete_unreferenced_strips(Runtime replica, std::vector<Root> newest_roots, PointSegments later_point);
+
 }  // namespace vdarray

@@ -211,10 +211,15 @@ def test_dashboard_shows_unknown_figures_as_unknown(shared_cluster, browser):
 
 def test_sign_in_that_cannot_be_checked_shows_the_cause_and_the_form(shared_cluster, browser):
     browser.get(shared_cluster.get_admin_url(0))
-    browser.execute_script('fetch = async () => Response.json({error: "the catalog is offline"}, {status: 503})')
-    submit_token(browser, "a-named-token")
+    browser.execute_script("""window.originalFetch = fetch;
+        fetch = async () => Response.json({error: "the catalog is offline"}, {status: 503})""")
+    submit_token(browser, shared_cluster.get_token())
     wait_for_text(browser, "error", "the catalog is offline")
     wait_for_text(browser, "login", "Token")
+    # The token is kept, so the page recovers without another sign-in.
+    browser.execute_script("fetch = window.originalFetch")
+    wait_for_text(browser, "reporter", "as seen by")
+    assert browser.execute_script("return document.getElementById('login').hidden")
 
 
 def test_stale_warning_is_visible_with_a_selection_and_after_scrolling(shared_cluster, browser):

@@ -104,7 +104,7 @@ def test_card_numbers_are_in_no_file_and_need_the_key(make_cluster):
     assert wrong_key_message in cluster.get_cli_error("array", "verify", "--bucket-only")
     config = read_config(cluster)
     write_config(cluster.config_path, config | {"encryption": {}})
-    assert "encryption.key_file is not set" in get_restore_error(cluster)
+    assert "nor encryption.key_command is set" in get_restore_error(cluster)
     assert list_objects(cluster) == objects
     write_config(cluster.config_path, config)
     cluster.key_path.write_text(key)

@@ -194,3 +194,6 @@ def test_a_block_with_lost_sectors_is_not_exported_as_zeros(make_cluster):
     timeline_id = max(re.findall(r"--timeline (\w{16})", get_export_error(cluster, "ledger")["error"]))
     error = get_export_error(cluster, "ledger", "--timeline", timeline_id)
     assert f"lost sectors of the block at offset {LOST_OFFSET}" in error["error"]
+    image, report = export_volume(cluster, "ledger", "--timeline", timeline_id, "--skip-lost-sectors")
+    assert {"offset": LOST_OFFSET, "size_bytes": BLOCK_SIZE} in report["lost_ranges"]
+    assert any(image) and not any(image[LOST_OFFSET:LOST_OFFSET + BLOCK_SIZE])

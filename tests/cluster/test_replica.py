@@ -233,6 +233,14 @@ def test_a_key_rotation_returns_once_the_new_key_opens_the_replica(make_cluster,
     verify_volumes(cluster.start(), contents)
 
 
+def test_a_repeated_key_rotation_does_not_wait_for_a_lagging_replica_that_has_the_key(make_cluster):
+    cluster, _ = start_replicated_cluster(make_cluster)
+    assert wait_until_replicated(cluster)["key_id"] == cluster.get_status()["encryption"]["key_id"]
+    cluster.set_bucket_denials([{"operations": ["PUT"]}], "replica")
+    cluster.create_volumes("unreplicated")
+    assert cluster.run_cli("array", "rotate-key", check=False).returncode == 3
+
+
 def test_a_slow_copy_pins_its_restore_point_up_to_the_limit(make_cluster):
     settings = {"replica.pin_limit": "3MiB", "replica.request_timeout": "120s"}
     cluster, _ = start_replicated_cluster(make_cluster, settings)

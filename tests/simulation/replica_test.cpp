@@ -188,6 +188,41 @@ TEST(ReplicaTest, ArchivedStripsAreCopiedAgain) {
     });
 }
 
+TEST(ReplicaTest, StripsOfFailedCopiesAreDeletedAndTheRestorePointStaysWhole) {
+    run_with_replica([](Script& script) {
+        SimulatedBucket& replica = script.context.replica_bucket;
+        const Instant included_time = find_reported_time(script.scenario).value();
+        script.wait_for(1s);
+        replica.faults.denials = {
+            {.operation = ObjectOperation::kPut, .prefix = get_restore_points_prefix(script.scenario.array_id)}};
+        const SimulatedBucket::Objects referenced_objects = replica.objects;
+        std::set<std::string> copied_keys;
+        const auto count_abandoned_strips = [&] {
+            return std::ranges::count_if(copied_keys, [&](const std::string& key) {
+                return replica.objects.contains(key) && !referenced_objects.contains(key) &&
+                       !script.context.simulation.get_bucket().objects.contains(key);
+            });
+        };
+        RecordedConnection* connection = script.connect(0);
+        for (int count = 0; count < 30; ++count) {
+            script.write(connection);
+            script.wait_for(2s);
+            for (const auto& [key, data] : replica.objects) copied_keys.insert(key);
+        }
+        ASSERT_GT(count_abandoned_strips(), 4 * kDriveGroupSize);
+        script.wait_for(2min);
+        // The segment at the floor of the replica's restore point stays until that expires.
+        EXPECT_LE(count_abandoned_strips(), kDriveGroupSize);
+        for (const auto& [key, data] : referenced_objects) EXPECT_TRUE(replica.objects.contains(key)) << key;
+        EXPECT_GE(find_reported_time(script.scenario), included_time);
+
+        replica.faults.denials.clear();
+        const Instant end_time(script.context.get_time());
+        wait_for_replica(script.scenario, end_time);
+        expect_restore_from_replica(script.scenario, end_time);
+    });
+}
+
 // Collection replaces the segments of each restore point long before they are copied.
 TEST(ReplicaTest, SlowReplicaAdvancesUnderContinuousWrites) {
     const auto run_schedule = [](Scenario& scenario) {

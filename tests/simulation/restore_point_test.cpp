@@ -1,6 +1,8 @@
 // The instant, the age and the cost of restore points.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "admin/health.h"
 #include "simulation/random_faults.h"
 #include "simulation/restore_checks.h"
@@ -115,6 +117,44 @@ TEST(RestorePointTest, LossOfObjectsReplacesAnOutdatedRestorePointBeforeTheFlush
         });
         script.restart_drives({1});
         EXPECT_TRUE(script.context.wait_until(is_replaced, 10s));
+    };
+    const DirectedSchedule schedule{.steps = steps, .shard_count = 4, .drive_group_count = 2};
+    EXPECT_EQ(run_seed(1, make_run_options(schedule)).violation, std::nullopt);
+}
+
+TEST(RestorePointTest, LossOfAnObjectThatIsNoLongerLiveIsReportedUntilTheRestorePointIsReplaced) {
+    const auto steps = [](Script& script) {
+        SimulatedBucket& bucket = script.context.simulation.get_bucket();
+        const auto flush_first_shard = [&] {
+            script.write(script.connect(0));
+            script.restart_drives({0});
+            script.scenario.expect_recovery();
+            script.wait_for(2s);
+        };
+        flush_first_shard();
+        const SimulatedBucket::Objects first_objects = bucket.objects;
+        // The shards of the other drive group stay unflushed.
+        for (ShardId shard = 1; shard < 4; ++shard) script.write(script.connect(1, shard));
+        const RestorePointKey key = list_restore_points(script.scenario).back();
+        const auto is_replaced = [&] { return list_restore_points(script.scenario).back() != key; };
+        for (int count = 0; count < 12; ++count) flush_first_shard();
+        script.wait_for(2min);
+        ASSERT_FALSE(is_replaced());
+        ASSERT_EQ(get_health(script).health, Health::kHealthy);
+
+        // The last segment of the restore point has its block map, which a merge has replaced.
+        const auto is_strip = [](const auto& object) {
+            const std::optional<StripKey> strip = parse_object_key(object.first);
+            return strip && strip->drive == 1;
+        };
+        const auto reversed = std::views::reverse(first_objects);
+        ASSERT_EQ(bucket.objects.erase(std::ranges::find_if(reversed, is_strip)->first), 1);
+        deny_uploads(script, get_restore_points_prefix(script.scenario.array_id));
+        script.wait_for(40s);
+        EXPECT_TRUE(script.scenario.get_status(0).value().catalog_shard.redundancy.is_root_copy_absent);
+        EXPECT_EQ(get_health(script).health, Health::kDegraded);
+        bucket.faults.denials.clear();
+        EXPECT_TRUE(script.context.wait_until(is_replaced, 20s));
     };
     const DirectedSchedule schedule{.steps = steps, .shard_count = 4, .drive_group_count = 2};
     EXPECT_EQ(run_seed(1, make_run_options(schedule)).violation, std::nullopt);

@@ -63,13 +63,18 @@ function setStatusCurrent(isCurrent) {
 }
 
 function showLogin() {
-  sessionStorage.removeItem("token");
+  if (getElement("login").hidden) getElement("token").value = "";
   getElement("login").hidden = false;
-  getElement("token").value = "";
   getElement("array").hidden = getElement("sign-out").hidden = true;
 }
 
+function signOut() {
+  sessionStorage.removeItem("token");
+  showLogin();
+}
+
 function renderStatus(status) {
+  getElement("login").hidden = true;
   getElement("array").hidden = getElement("sign-out").hidden = false;
   renderChildren("array-name", new Text(status.array_name));
   renderChildren("reporter", new Text(`as seen by ${status.reported_by}, vdarray ${status.version}`));
@@ -85,11 +90,11 @@ function renderStatus(status) {
 function showStatusError(error) {
   setStatusCurrent(false);
   if (error instanceof TokenError) {
-    showLogin();
+    signOut();
     return showMessage("error", "The token is wrong, has expired, or has been revoked.");
   }
   const cause = error instanceof ApiError ? `The request failed: ${error.message}.` : "This controller does not respond.";
-  // A named token cannot be checked while the catalog is offline, so another must be possible.
+  // A named token cannot be checked while the catalog is offline, so another must be possible. The polls continue.
   if (error instanceof ApiError && !lastStatus) showLogin();
   const age = lastStatus ? ` The values are from ${formatDateTime(lastStatusTime)} UTC.` : "";
   showMessage("error", `${cause}${age} `, makePeerLink());
@@ -178,7 +183,7 @@ getElement("login").addEventListener("submit", (event) => {
 });
 getElement("sign-out").addEventListener("click", () => {
   setStatusCurrent(false);
-  showLogin();
+  signOut();
 });
 getElement("period").addEventListener("change", () => setZoom(null));
 getElement("zoom-out").addEventListener("click", () => setZoom(null));

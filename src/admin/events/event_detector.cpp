@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "admin/health_checks/assessment.h"
 #include "admin/redundancy.h"
 #include "common/units.h"
@@ -21,6 +23,7 @@ constexpr const char* kRefillingState = "refilling";
 constexpr Duration kStartUpPeriod = 3s;
 constexpr Duration kMinStandbyDuration = 2s;
 constexpr Duration kMinStallDuration = 500ms;
+constexpr Duration kMinOfflineDuration = 10s;  // Every start of the array begins without a serving controller.
 constexpr Duration kMinDegradedDuration = 5s;
 constexpr Duration kMinCatchUpDuration = 2s;  // A busy drive can miss a strip, and fetch it at once.
 
@@ -67,18 +70,27 @@ Observation observe_condition(const char* subject, bool is_present, std::string 
     return {{subject, "present"}, EventKind::kFailure, std::move(description)};
 }
 
-void observe_health(const ArrayStatus& status, std::vector<Observation>& observations) {
-    const HealthReport report = assess_health(*status.config, status);
-    const std::string cause = report.problems.empty() ? "" : report.problems.front().description;
+std::string get_first_cause(const HealthReport& report) {
+    return report.problems.empty() ? "" : report.problems.front().description;
+}
+
+Observation observe_stall(const HealthReport& report, Duration min_duration) {
     Observation stall = observe_condition(
         "array stall", report.health == Health::kStalled,
-        "the array is stalled: " + cause + format_volume_names(report.stalled_volumes), "the stall has ended");
+        "the array is stalled: " + get_first_cause(report) + format_volume_names(report.stalled_volumes),
+        "the stall has ended");
     stall.kind = EventKind::kStall;
-    stall.min_duration = kMinStallDuration;
-    observations.push_back(std::move(stall));
+    stall.min_duration = min_duration;
+    return stall;
+}
+
+void observe_health(const ArrayStatus& status, std::vector<Observation>& observations) {
+    const HealthReport report = assess_health(*status.config, status);
+    observations.push_back(observe_stall(report, kMinStallDuration));
     if (report.health != Health::kStalled) {
         observations.push_back(observe_condition("array degradation", report.health == Health::kDegraded,
-                                                 "the array is degraded: " + cause, "the array is healthy"));
+                                                 "the array is degraded: " + get_first_cause(report),
+                                                 "the array is healthy"));
         if (report.health == Health::kDegraded) observations.back().min_duration = kMinDegradedDuration;
     }
     observations.push_back(observe_condition("object store outage", report.is_object_store_unavailable,
@@ -138,6 +150,17 @@ bool EventDetector::is_reporter(const ArrayStatus& status) const {
     return own.is_leader || controller_ == 0 || !is_serving(peer.state);
 }
 
+// A controller that is cut off cannot tell whether its peer serves. The drives of the catalog would show that.
+bool EventDetector::is_outage_reporter(const ArrayStatus& status) const {
+    if (std::ranges::any_of(status.controllers, is_serving, &ControllerStatus::state)) return false;
+    const auto is_array_drive = [](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.array_id != 0;
+    };
+    const size_t drive_count = std::ranges::count_if(std::views::take(status.drives, kDriveGroupSize), is_array_drive);
+    if (status.controllers[1 - controller_].state == ControllerState::kDown) return 2 * drive_count > kDriveGroupSize;
+    return controller_ == 0 && (status.catalog || drive_count > 0);
+}
+
 // A restart, or the refill of a small disk, can begin and end between two polls.
 void EventDetector::detect_drive_restarts(const ArrayStatus& status) {
     drive_members_.resize(status.drives.size());
@@ -180,12 +203,15 @@ void EventDetector::add_status(const ArrayStatus& status, uint64_t time_ms) {
         const uint64_t isolation_delay_ms = 3 * status.config->array.failure_timeout / 1ms;
         if (last_report_time_ms_) recorder_.discard_pending_states(*last_report_time_ms_ - isolation_delay_ms);
         last_report_time_ms_.reset();
-        unreported_states_.clear();
-        return;
     }
-    last_report_time_ms_ = time_ms;
     States states = recorder_.get_states();
-    std::vector<Observation> observations = list_observations(status, controller_, states);
+    std::vector<Observation> observations;
+    if (is_reporter(status)) {
+        last_report_time_ms_ = time_ms;
+        observations = list_observations(status, controller_, states);
+    } else if (is_outage_reporter(status)) {
+        observations.push_back(observe_stall(assess_health(*status.config, status), kMinOfflineDuration));
+    }
     // A state that cannot be observed may not last, as a degradation that turns into a stall.
     std::erase_if(unreported_states_, [&](const auto& entry) {
         return std::ranges::none_of(

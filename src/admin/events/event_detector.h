@@ -33,6 +33,8 @@ private:
     };
 
     bool is_reporter(const ArrayStatus& status) const;
+    // True if no controller serves, and this one must report that stall.
+    bool is_outage_reporter(const ArrayStatus& status) const;
     void detect_drive_restarts(const ArrayStatus& status);
     void detect_slot_assignments(const ArrayStatus& status);
     void add_observation(Observation observation, const ReportedState& reported, uint64_t time_ms);

@@ -4,6 +4,7 @@
 
 #include "admin/encryption_report.h"
 #include "admin/health_checks/assessment.h"
+#include "encryption/key_file.h"
 
 namespace vdarray {
 namespace {
@@ -37,7 +38,9 @@ void check_key_files(HealthAssessment& assessment, KeyId key_id) {
             Health::kDegraded,
             fmt::format("{} could not restart, because it needs key {:016x}: {}",
                         assessment.config.controllers[index].name, key_id,
-                        file->error.empty() ? "its encryption.key_file no longer has that key" : file->error),
+                        file->error.empty() ? fmt::format("{} no longer has that key",
+                                                          describe_key_source(assessment.config.encryption))
+                                            : file->error),
             "Put the key back. If it is lost, do not stop the controllers: give both a new key, and run `vdarray array "
             "rotate-key --force`.");
     }

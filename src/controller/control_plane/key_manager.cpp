@@ -80,16 +80,17 @@ Result<EncryptionKey> KeyManager::find_common_newest_key(const ArrayStatus& stat
                 "{} does not respond, so it cannot confirm that it has the new key; start it, or add --force", name);
         }
         if (file->key_ids.empty()) {
-            return make_error(StatusCode::kFailedPrecondition, "on {}, {}", name,
-                              file->error.empty() ? "encryption.key_file is not set" : file->error);
+            return make_error(
+                StatusCode::kFailedPrecondition, "on {}, {}", name,
+                file->error.empty() ? "neither encryption.key_file nor encryption.key_command is set" : file->error);
         }
         ids.push_back(file->key_ids.back());
     }
     if (ids.front() == ids.back()) return *std::ranges::find(known_keys_, ids[0], compute_key_id);
     return make_error(StatusCode::kFailedPrecondition,
-                      "encryption.key_file ends with key {:016x} on {} and with key {:016x} on {}; install the same "
-                      "file on both",
-                      ids[0], config_.controllers[0].name, ids[1], config_.controllers[1].name);
+                      "{} ends with key {:016x} on {} and with key {:016x} on {}; give both the same keys",
+                      describe_key_source(config_.encryption), ids[0], config_.controllers[0].name, ids[1],
+                      config_.controllers[1].name);
 }
 
 Task<Status> KeyManager::adopt_newest_key(CatalogService& catalog, ArrayStatus status, bool is_forced) {
@@ -101,10 +102,10 @@ Task<Status> KeyManager::adopt_newest_key(CatalogService& catalog, ArrayStatus s
             return add_data_key(state, known_keys_, key, runtime_.random, runtime_.executor.get_unix_time_ms());
         }
         if (state.is_key_pending()) return Status();
-        return make_error(StatusCode::kAlreadyExists,
-                          "the array already uses key {:016x}, the last one in encryption.key_file; append a new key "
-                          "to that file on both controllers",
-                          state.key_id);
+        return make_error(
+            StatusCode::kAlreadyExists,
+            "the array already uses key {:016x}, the last one in {}; append a new key to it on both controllers",
+            state.key_id, describe_key_source(config_.encryption));
     };
     co_return (co_await catalog.update(update)).status();
 }

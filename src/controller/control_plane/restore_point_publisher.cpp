@@ -62,6 +62,7 @@ Task<> RestorePointPublisher::run_publications() {
         // The query also announces the last publication.
         const std::vector<MarkerReport> reports = co_await options_.markers.query_shards();
         advance_complete_time(reports, query_time_ms);
+        record_lost_objects(reports);
         if (is_restore_point_due(reports)) {
             is_publishing_ = true;
             co_await publish_restore_point();
@@ -81,6 +82,15 @@ void RestorePointPublisher::advance_complete_time(std::span<const MarkerReport> 
     if (published_point_ && std::ranges::equal(reports, published_point_->manifest.shard_roots, has_no_later_record) &&
         get_catalog_log().get_restore_point_age() == 0s)
         published_point_->complete_time_ms = query_time_ms;
+}
+
+void RestorePointPublisher::record_lost_objects(std::span<const MarkerReport> reports) {
+    for (const MarkerReport& report : reports) {
+        if (manifest_state_ > ManifestState::kValid || !report.damaged_id) continue;
+        if (published_key_ && published_key_->id != *report.damaged_id) continue;
+        spdlog::warn("the bucket has lost objects of shard {} that only the last restore point needs", report.shard);
+        manifest_state_ = ManifestState::kAbsent;
+    }
 }
 
 bool RestorePointPublisher::is_restore_point_due(std::span<const MarkerReport> reports) {
@@ -139,7 +149,8 @@ Task<> RestorePointPublisher::publish_restore_point() {
     const std::optional<RestorePointKey> previous_key = std::exchange(published_key_, manifest.key);
     manifest_state_ = ManifestState::kValid;
     published_count_.Increment();
-    published_point_ = std::make_shared<PublishedPoint>(PublishedPoint{manifest, manifest.time_ms});
+    published_point_ =
+        std::make_shared<PublishedPoint>(PublishedPoint{manifest, manifest.time_ms, point.catalog->encryption.key_id});
     published_catalog_ = point.catalog;
     published_positions_.clear();
     for (const Root& root : manifest.shard_roots) {

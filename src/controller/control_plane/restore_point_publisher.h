@@ -37,7 +37,7 @@ private:
     enum class ManifestState : uint8_t {
         kUnchecked,
         kValid,
-        kAbsent,  // Or damaged.
+        kAbsent,  // Or damaged, or an object that only this manifest needs is absent.
         kLost,    // It was valid, and is absent.
     };
 
@@ -47,6 +47,7 @@ private:
     // `reports` were requested at the Unix time `query_time_ms`.
     void advance_complete_time(std::span<const MarkerReport> reports, uint64_t query_time_ms);
     Duration get_restore_point_age(std::span<const MarkerReport> reports) const;
+    void record_lost_objects(std::span<const MarkerReport> reports);
     bool is_restore_point_due(std::span<const MarkerReport> reports);
     bool has_catalog_changed();
     // Returns whether the drives have completed a repair of lost objects since the last call.

@@ -9,20 +9,27 @@ namespace {
 
 constexpr Duration kMarkerPollInterval = 10ms;  // Consecutive restore points are at least 100 ms apart.
 constexpr Duration kMarkerTimeout = 10s;
+constexpr int kMaxFlushCount = 2;
 
-Task<> wait_until_no_marker(Worker& worker, ShardId shard) {
-    while (const ShardOwner* owner = worker.get_shards().find_owner(shard)) {
-        if (!owner->has_pending_marker()) break;
-        co_await sleep_for(kMarkerPollInterval);
-    }
+bool has_pending_marker(Worker& worker, ShardId shard) {
+    const ShardOwner* owner = worker.get_shards().find_owner(shard);
+    return owner != nullptr && owner->has_pending_marker();
 }
 
-// A change of owner would abandon the shard's marker, and so restart the restore point of the whole array. The flush
-// follows the first wait, which can be long, so that the next owner has little to replay. Gives false after a timeout.
+Task<> wait_until_no_marker(Worker& worker, ShardId shard) {
+    while (has_pending_marker(worker, shard)) co_await sleep_for(kMarkerPollInterval);
+}
+
+// A change of owner would abandon the shard's marker, and so restart the restore point of the whole array. If possible,
+// a flush follows the last wait, so that the next owner has little to replay, and inherits the current age of the
+// restore point. Gives false after a timeout.
 Task<bool> prepare_move(Worker& worker, ShardId shard, Duration flush_timeout) {
-    if (!co_await await_with_timeout(wait_until_no_marker(worker, shard), kMarkerTimeout)) co_return false;
-    if (!co_await await_with_timeout(worker.get_shards().flush(shard), flush_timeout)) co_return false;
-    co_return (co_await await_with_timeout(wait_until_no_marker(worker, shard), kMarkerTimeout)).has_value();
+    for (int flush_count = 0; flush_count == 0 || has_pending_marker(worker, shard); ++flush_count) {
+        if (!co_await await_with_timeout(wait_until_no_marker(worker, shard), kMarkerTimeout)) co_return false;
+        if (flush_count == kMaxFlushCount) break;
+        if (!co_await await_with_timeout(worker.get_shards().flush(shard), flush_timeout)) co_return false;
+    }
+    co_return true;
 }
 
 }  // namespace

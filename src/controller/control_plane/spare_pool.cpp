@@ -48,11 +48,14 @@ std::vector<SpareStatus> SparePool::list_spares() const {
     for (const DriveNodeConfig& node : config_.spares) spares[node.name] = {node};
     for (size_t index = 0; catalog_.get_snapshot() && index < config_.drives.size(); ++index) {
         if (catalog_.get_snapshot()->topology.get_slot_generation(index) > 0)
-            spares[config_.drives[index].name] = {config_.drives[index]};
+            spares[config_.drives[index].name] = {.node = config_.drives[index], .was_replaced = true};
     }
     const Instant now = runtime_.executor.get_time();
     for (const auto& [name, entry] : entries_) {
-        SpareStatus& spare = spares[name] = now < entry.expiry_time ? entry.status : SpareStatus{entry.status.node};
+        const SpareStatus down{
+            .node = entry.status.node,
+            .was_replaced = spares[name].was_replaced || entry.status.state == SpareState::kReplaced};
+        SpareStatus& spare = spares[name] = now < entry.expiry_time ? entry.status : down;
         if (spare.state != SpareState::kAvailable || now >= entry.fault_expiry_time) continue;
         spare.state = SpareState::kFaulty;
         spare.problem = entry.fault;

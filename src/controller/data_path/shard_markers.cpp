@@ -37,6 +37,7 @@ ShardMarkers::ShardMarkers(const Options& options)
                              },
                          .on_segments_released = [this] { options_.store.retry_retained_deletions(); },
                          .check_interval = kManifestCheckInterval}),
+      auditor_({options.reader, options.log, published_id_, [this] { return is_checkpoint_published(); }}),
       searches_(options.reader.runtime.executor) {
     if (is_rule_enabled(Rule::kSuccessorRetainsReportedCheckpoint))
         inherited_checkpoint_ = options.log.get_root().reported_checkpoint;
@@ -50,7 +51,8 @@ MarkerReport ShardMarkers::serve_request(const MarkerRequest& request, Sequence 
                         .outcome = run_step(request, appended_sequence),
                         .position = {root.epoch, appended_sequence, compute_crc32c(root.checkpoint.state)},
                         .is_flushed = root.checkpoint.flushed_sequence == appended_sequence,
-                        .restore_point_age = options_.log.get_restore_point_age()};
+                        .restore_point_age = options_.log.get_restore_point_age(),
+                        .damaged_id = auditor_.get_damaged_id()};
     if (request.step == MarkerStep::kCollect && report.outcome == MarkerOutcome::kDone) {
         report.root = markers_.at(request.hold_id)->root;
         report.is_partial = markers_.at(request.hold_id)->is_partial;
@@ -152,6 +154,11 @@ void ShardMarkers::record_publication(RestorePointId id) {
     }
     options_.store.retry_retained_deletions();
     if (inherited_checkpoint_ && searches_.get_task_count() == 0) searches_.spawn(release_inherited_checkpoint());
+}
+
+bool ShardMarkers::is_checkpoint_published() const {
+    return published_marker_ && published_marker_->id == published_id_ &&
+           published_marker_->root->checkpoint.state == options_.log.get_root().checkpoint.state;
 }
 
 void ShardMarkers::record_pin(RestorePointId id) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "controller/data_path/marker_gate.h"
+#include "controller/data_path/restore_point_auditor.h"
 #include "controller/data_path/shard_holds.h"
 #include "controller/marker_messages.h"
 
@@ -67,6 +68,7 @@ private:
     Task<> list_segments(Marker& marker, CapturedCheckpoint capture) const;
     Task<> collect_checkpoint(HoldId hold_id, Marker& marker) const;
     void record_publication(RestorePointId id);
+    bool is_checkpoint_published() const;
     void record_pin(RestorePointId id);
     Task<> release_inherited_checkpoint();
     Task<Result<std::vector<StoredRootKey>>> list_manifests() const;
@@ -81,6 +83,7 @@ private:
     // Until its manifest, or a later one, is in the bucket. A leader, even a deposed one, can still upload it.
     std::optional<ReportedCheckpoint> inherited_checkpoint_;
     DiscoveredRoots discovered_roots_;
+    RestorePointAuditor auditor_;
     TaskScope searches_;  // At most one task.
 };
 

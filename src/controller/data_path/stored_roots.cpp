@@ -18,6 +18,17 @@ Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader read
     co_return segments;
 }
 
+bool is_segment_listed(std::span<const ListedSegment> listed, const ListedSegment& expected) {
+    const auto segment = std::ranges::lower_bound(listed, expected.id, {}, &ListedSegment::id);
+    return segment != listed.end() && segment->id == expected.id && segment->min_strip_size == expected.min_strip_size;
+}
+
+Duration get_audit_interval(size_t segment_count) {
+    constexpr Duration kMinAuditInterval = 30s;
+    constexpr Duration kAuditIntervalPerSegment = 40ms;  // 80 minutes for a shard of 5 TB, like a drive's listing.
+    return std::max<Duration>(kMinAuditInterval, kAuditIntervalPerSegment * segment_count);
+}
+
 // A run's footer is written after all of its segments.
 SegmentId get_max_segment_id(const Root& root) {
     const Result<ManifestState> state = decode_manifest_state(root.checkpoint.state);
@@ -49,6 +60,12 @@ Task<Result<std::vector<ListedSegment>>> StoredRootReader::read_segments(Bytes m
     const ChunkReader reader{*background_thread.storage, address};
     co_return co_await run_task_on(*background_thread.tasks,
                                    [=] { return list_manifest_segments(reader, manifest_state, omits_lost_runs); });
+}
+
+Task<Result<std::vector<ListedSegment>>> StoredRootReader::list_whole_segments() const {
+    co_return co_await run_task_on(*background_thread.tasks, [storage = background_thread.storage, shard = address] {
+        return storage->list_segments(shard, /*needs_all_strips=*/true);
+    });
 }
 
 }  // namespace vdarray

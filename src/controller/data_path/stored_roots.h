@@ -22,6 +22,12 @@ struct RootSegments {
     Result<std::vector<ListedSegment>> segments;  // Ascending.
 };
 
+inline bool is_object_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
+// `listed` ascends. Also compares the size.
+bool is_segment_listed(std::span<const ListedSegment> listed, const ListedSegment& expected);
+// Between two listings of a shard that has `segment_count` segments.
+Duration get_audit_interval(size_t segment_count);
+
 // No segment of `root` is above the result.
 SegmentId get_max_segment_id(const Root& root);
 
@@ -34,6 +40,8 @@ struct StoredRootReader {
     Task<RootSegments> read_root_segments(StoredRootKey key) const;
     // With `omits_lost_runs`, gives the segments that a restore uses: those above the newest lost footer.
     Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state, bool omits_lost_runs = false) const;
+    // Gives the shard's segments of which the bucket has every strip, in ascending order.
+    Task<Result<std::vector<ListedSegment>>> list_whole_segments() const;
 
     Runtime runtime;
     ShardAddress address;

@@ -4,6 +4,7 @@
 
 #include "admin/events/event_detector.h"
 #include "admin/status_report.h"
+#include "admin/upgrade.h"
 #include "controller/spare_plan.h"
 #include "local/profiles.h"
 #include "support/simulation.h"
@@ -63,16 +64,49 @@ TEST_F(HealthTest, ManySessionsOfDeletedVolumesAreReported) {
     }
 }
 
-TEST_F(HealthTest, EventThatIsRecordedAfterADelayHasTheTextOfItsTime) {
-    Simulation simulation;
-    const auto update_catalog = [](CatalogUpdate) -> Task<Result<CatalogSnapshot>> {
+// The catalog is offline, so every event stays pending.
+class EventDetectorTest : public HealthTest {
+protected:
+    EventDetectorTest() { status.config = std::make_shared<Config>(config); }
+
+    static Task<Result<CatalogSnapshot>> refuse_update(CatalogUpdate /*update*/) {
         co_return absl::UnavailableError("offline");
-    };
-    const CatalogAccess access{[] { return CatalogSnapshot(); }, update_catalog};
-    EventArchive archive(simulation.get_runtime(), access);
-    EventRecorder recorder(simulation.get_runtime(), 0, access, archive);
-    EventDetector detector(0, recorder);
-    status.config = std::make_shared<Config>(config);
+    }
+    std::vector<ArrayEvent> list_stall_events_after(Duration duration) {
+        for (; duration > 0s; duration -= EventDetector::kPollInterval)
+            detector.add_status(status, poll_time_ms += EventDetector::kPollInterval / 1ms);
+        std::vector<ArrayEvent> events = recorder.list_pending_events();
+        std::erase_if(events, [](const ArrayEvent& event) { return event.kind != EventKind::kStall; });
+        return events;
+    }
+
+    Simulation simulation;
+    const CatalogAccess access{[] { return CatalogSnapshot(); }, refuse_update};
+    EventArchive archive{simulation.get_runtime(), access};
+    EventRecorder recorder{simulation.get_runtime(), 0, access, archive};
+    EventDetector detector{0, recorder};
+    uint64_t poll_time_ms = 0;
+};
+
+TEST_F(EventDetectorTest, OutageOfTheCatalogIsAStallUnlessThisControllerIsCutOff) {
+    for (DriveStatus& drive : status.drives) drive.report.array_id = 1;
+    const ArrayStatus healthy_status = status;
+    status.shards.clear();
+    status.catalog_shard = {.shard = kCatalogShard, .problem = "3 drives do not respond"};
+    status.controllers[0].state = ControllerState::kStandby;
+    status.controllers[1].state = ControllerState::kDown;
+    for (DriveStatus& drive : status.drives) drive.is_responding = false;
+    EXPECT_THAT(list_stall_events_after(30s), testing::IsEmpty());
+
+    status.controllers[1].state = ControllerState::kStandby;
+    for (size_t index = 3; index < status.drives.size(); ++index) status.drives[index].is_responding = true;
+    EXPECT_THAT(list_stall_events_after(9s), testing::IsEmpty());
+    EXPECT_THAT(list_stall_events_after(21s), testing::ElementsAre(testing::Field(&ArrayEvent::time_ms, 30'500)));
+    status = healthy_status;
+    EXPECT_EQ(list_stall_events_after(1s).at(1).description, "the stall has ended after 30 s");
+}
+
+TEST_F(EventDetectorTest, EventThatIsRecordedAfterADelayHasTheTextOfItsTime) {
     fail_drive(3);
     const std::string first_cause = get_report().problems.front().description;
     for (uint64_t time_ms = 500; time_ms <= 10'000; time_ms += 500) {
@@ -84,6 +118,15 @@ TEST_F(HealthTest, EventThatIsRecordedAfterADelayHasTheTextOfItsTime) {
                 testing::Contains(
                     testing::AllOf(testing::Field(&ArrayEvent::time_ms, 500),
                                    testing::Field(&ArrayEvent::description, "the array is degraded: " + first_cause))));
+}
+
+TEST_F(HealthTest, SpareThatIsDownDelaysTheFinalizationUnlessItIsAReplacedDrive) {
+    const Release release{.version = "1", .max_feature_version = kSecondFeatureVersion};
+    for (ControllerStatus& controller : status.controllers) controller.release = release;
+    for (DriveStatus& drive : status.drives) drive.release = release;
+    status.spares = {{}, {.was_replaced = true}};
+    status.spares[0].node.name = "spare-0";
+    EXPECT_THAT(summarize_upgrade(config, status).silent_nodes, testing::ElementsAre("spare-0"));
 }
 
 TEST_F(HealthTest, AHealthyArrayHasTheFullBudget) {

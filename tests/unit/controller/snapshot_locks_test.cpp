@@ -4,6 +4,7 @@
 
 #include "catalog/repetition.h"
 #include "common/error_code.h"
+#include "common/unix_time.h"
 #include "unit/controller/snapshot_fixture.h"
 
 namespace vdarray {
@@ -47,6 +48,18 @@ TEST_F(SnapshotLocksTest, LockFromTheFutureEndsAfterItsDurationAndNotBefore) {
     EXPECT_TRUE(is_locked(kTimeMs + kDayMs - 1)) << "the earlier clock can be the wrong one";
     end_future_locks(catalog, {{kTimeMs + kDayMs, kDayMs}}, time_ms);
     EXPECT_FALSE(is_locked(time_ms));
+}
+
+TEST_F(SnapshotLocksTest, LockFromTheFutureIsReportedWithTheEndOfItsDuration) {
+    take_snapshot("s");
+    ASSERT_EQ(lock_snapshot(catalog, 1, kTimeMs, kDaySeconds), Status());
+    catalog.future_lock_ages_ms[kTimeMs + kDayMs] = 60'000;
+    const uint64_t time_ms = kTimeMs - 730 * kDayMs;
+    const auto has_end_time = testing::HasSubstr(format_unix_time(time_ms + kDayMs - 60'000));
+    EXPECT_THAT(delete_unlocked_snapshots(catalog, {"s"}, time_ms).ToString(), has_end_time);
+    EXPECT_THAT(lock_snapshot(catalog, 1, time_ms, 2 * kDaySeconds).ToString(), has_end_time);
+    EXPECT_THAT(delete_unlocked_snapshots(catalog, {"s"}, kTimeMs).ToString(),
+                testing::HasSubstr(format_unix_time(kTimeMs + kDayMs)));
 }
 
 TEST_F(SnapshotLocksTest, LockOfAnOldSnapshotUnderAWrongClockLastsAtMost366Days) {

@@ -92,6 +92,16 @@ TEST_F(VolumeDeletionTest, UndeleteDoesNotReviveAnEarlierRequest) {
     EXPECT_TRUE(access.is_volume_visible_since(kData, ++catalog.version));
 }
 
+TEST_F(VolumeDeletionTest, UndeleteKeepsTheGrantOfAHostWithoutARequiredSecret) {
+    ASSERT_EQ(set_grants(catalog, "db", {"data"}, true), Status());
+    delete_volume(catalog, kData, kTimeMs);
+    catalog.access_rules.is_secret_required = true;
+    ASSERT_EQ(undelete_volume(catalog, "data", std::nullopt, "data"), Status());
+    EXPECT_THAT(catalog.hosts.at("db").granted_volumes, testing::Contains(kData));
+    ASSERT_EQ(set_grants(catalog, "db", {"data"}, false), Status());
+    EXPECT_THAT(set_grants(catalog, "db", {"data"}, true).ToString(), testing::HasSubstr("has no secret"));
+}
+
 TEST(PurgePolicyTest, PurgesOnlyForCountedLiveBytesAbove83Percent) {
     const auto get_bytes = [](const SpaceUsage& usage) { return get_bytes_to_purge(PoolSpace::make({{1000}}, usage)); };
     EXPECT_EQ(get_bytes({.live_bytes = 750, .unmerged_bytes = 200}), 0);
@@ -186,6 +196,15 @@ TEST_F(VolumeDeletionTest, UndeletionIsRefusedOnlyIfItTakesReservedSpace) {
                 testing::HasSubstr("reserved for volume wal"));
     EXPECT_EQ(check_undeletion(0, 72 * kMiB), Status());
     EXPECT_EQ(check_undeletion(10 * kMiB, 72 * kMiB), Status());
+}
+
+TEST_F(VolumeDeletionTest, ExpectedFailureCloneOfOneMemberIsLimitedByTheQuotaOfItsVolumeGroup) {
+    catalog.volumes.at(kData).volume_group = "ledger";
+    ASSERT_EQ(change_volume_group(catalog, "ledger", {.quota_bytes = kMiB}), Status());
+    take_snapshot("s");
+    ASSERT_EQ(clone_snapshot(catalog, "data@s", "staging"), Status());
+    const auto get_used_bytes = [](const Volume& volume) { return volume.name == "staging" ? 10 * kMiB : 0; };
+    EXPECT_THAT(find_full_volumes(catalog, 100 * kMiB, kTimeMs, get_used_bytes).at_quota, IsEmpty());
 }
 
 TEST_F(VolumeDeletionTest, DeletedVolumeCountsAgainstReservationsOnlyWithALock) {
