@@ -47,6 +47,8 @@ class Host(TypedDict):
     name: str
     nqn: str
     volumes: list[str]
+    deleted_volumes: list[str]
+    secret_ids: list[int]
     unconfirmed_revocations: list[str]  # WWIDs. Absent in release 0.6.
     labels: dict[str, str]
     connect_commands: list[str]

@@ -6,7 +6,7 @@ import shlex
 from grpc import StatusCode
 
 from . import messages_pb2 as messages
-from .array_client import ArraySession, Volume
+from .array_client import ArraySession, Host, Volume
 from .errors import CsiError
 from .nodes import make_attachment_labels, register_node, select_detached_hosts
 
@@ -51,20 +51,32 @@ def attach_volume(session: ArraySession, request: messages.Attachment) -> dict[s
     return context
 
 
-def get_deleted_volume_labels(session: ArraySession, wwid: str) -> dict[str, str]:
-    """Returns no labels unless the volume can be undeleted."""
+def find_deleted_volume(session: ArraySession, wwid: str) -> Volume | None:
+    """Release 0.6 lists neither WWIDs nor labels. A WWID ends with the volume's id."""
     volumes: list[Volume] = session.send_request("GET", "deleted-volumes")
-    return next((volume["labels"] for volume in volumes if volume.get("wwid") == wwid), {})
+    return next((volume for volume in volumes
+                 if (volume["wwid"] == wwid if "wwid" in volume else wwid.endswith(f"{volume['id']:016x}"))), None)
+
+
+def make_revocation(host: Host, wwid: str, volume: Volume | None, is_deleted: bool) -> dict[str, list[str]] | None:
+    """Returns None if no request is needed. Release 0.6 revokes by name, and so every volume that has had the name."""
+    if "unconfirmed_revocations" in host:
+        return {"wwids": [wwid]}
+    if volume is None or (is_deleted and volume["name"] not in host["deleted_volumes"]):
+        return None
+    if is_deleted and volume["name"] in host["volumes"]:
+        raise CsiError(StatusCode.UNAVAILABLE, f"host {host['name']} has another volume named {volume['name']}, which "
+                       "release 0.6 would revoke too; upgrade a controller, or purge the deleted volume")
+    return {"volumes": [volume["name"]]}
 
 
 def detach_volume(session: ArraySession, request: messages.Detachment) -> None:
     """Fences the node, or all nodes if node_id is empty."""
     wwid = request.volume_id
-    volume = session.find_volume(wwid)
-    # A deleted volume keeps its grants for an undelete. A revocation by name would affect all that have had the name.
-    labels = volume["labels"] if volume else get_deleted_volume_labels(session, wwid)
+    existing_volume = session.find_volume(wwid)
+    volume = existing_volume or find_deleted_volume(session, wwid)  # It keeps its grants for an undelete.
+    labels = volume.get("labels", {}) if volume else {}
     for host in select_detached_hosts(session.list_hosts(), labels, request.node_id):
-        has_wwid_support = "unconfirmed_revocations" in host
-        body = {"volumes": [volume["name"]]} if volume and not has_wwid_support else {"wwids": [wwid]}
         # Also without a listed grant: a failed revocation is stored, but has not yet stopped the host's writes.
-        session.send_request("POST", f"hosts/{host['name']}/revoke", body)
+        if body := make_revocation(host, wwid, volume, is_deleted=existing_volume is None):
+            session.send_request("POST", f"hosts/{host['name']}/revoke", body)

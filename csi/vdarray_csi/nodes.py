@@ -1,5 +1,7 @@
 """The hosts of nodes. A node's CSI id is NAME/NQN, and either part can change while it has attachments."""
 
+from collections import Counter
+
 from grpc import StatusCode
 
 from .array_client import ArraySession, Host
@@ -15,6 +17,7 @@ GENERATION_LABEL = "csi/generation"
 # The volume label with this prefix and a digest of a host's NQN has the node name of that host's attachment. It is
 # absent if that name equals FIRST_NODE_LABEL, because a volume can have more attachments than labels.
 ATTACHED_NODE_PREFIX = "csi/attached-node/"
+MAX_HOST_COUNT = 1024  # Of an array.
 
 
 def is_node_host(host: Host) -> bool:
@@ -45,6 +48,22 @@ def make_host_labels(hosts: list[Host], host: Host | None, node_name: str) -> di
     return {NODE_LABEL: node_name, FIRST_NODE_LABEL: first_name, GENERATION_LABEL: str(generation)}
 
 
+def remove_idle_host(session: ArraySession, hosts: list[Host]) -> None:
+    """Removes one host that the plugin has added, and would add again at its node's next attachment.
+
+    CSI has no call for the removal of a node. The array refuses the request after a concurrent grant to that host.
+    """
+    name_counts = Counter(name for host in hosts
+                          for name in {host["labels"].get(NODE_LABEL), get_first_node_name(host)})
+    for host in hosts:
+        is_in_use = host["volumes"] or host["deleted_volumes"] or host.get("unconfirmed_revocations")
+        is_recreatable = OWNER_LABELS.items() <= host["labels"].items() and not host["secret_ids"]
+        # select_detached_hosts needs the generations of all hosts that share a node name.
+        if not is_in_use and is_recreatable and name_counts[get_first_node_name(host)] == 1:
+            session.send_request("DELETE", f"hosts/{host['name']}")
+            return
+
+
 def register_node(session: ArraySession, hosts: list[Host], node_id: str) -> Host:
     """Returns the host that has the node's NQN, and adds one if there is none."""
     node_name, _, nqn = node_id.partition("/")
@@ -52,6 +71,8 @@ def register_node(session: ArraySession, hosts: list[Host], node_id: str) -> Hos
         raise CsiError(StatusCode.NOT_FOUND, f"node_id {node_id!r} does not have the form NAME/NQN")
     host = next((host for host in hosts if host["nqn"] == nqn), None)
     if host is None:
+        if len(hosts) >= MAX_HOST_COUNT:
+            remove_idle_host(session, hosts)
         name = make_array_name(node_name)
         if any(host["name"] == name for host in hosts):  # For example, the node was reinstalled with a new NQN.
             name = make_array_name(node_id)

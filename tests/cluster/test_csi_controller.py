@@ -231,6 +231,21 @@ def test_the_detachment_of_a_deleted_volume_outlasts_an_undelete(plugin, shared_
     assert list_granted_hosts(shared_cluster, "undeleted") == ["undeleted-node"]
 
 
+def test_a_new_node_replaces_an_idle_host_at_the_host_limit(program, cluster):
+    state_path = cluster.scratch_directory / "hosts.toml"
+    state_path.write_text("".join(f'[[hosts]]\nname = "manual-{index}"\nnqn = "nqn.2027-01.test:manual-{index}"\n'
+                                  for index in range(1022)))
+    cluster.run_cli("apply", state_path)
+    with run_controller_plugin(program, cluster) as plugin:
+        attach_volume(plugin, plugin.create_volume("kept"), make_node_id("busy"))
+        volume_id = plugin.create_volume("moved")
+        for name in ("old", "new"):
+            attach_volume(plugin, volume_id, make_node_id(name))
+            detach_volume(plugin, volume_id, make_node_id(name))
+    names = [host["name"] for host in cluster.run_json("host", "list")]
+    assert [name for name in names if not name.startswith("manual")] == ["busy", "new"]
+
+
 def test_a_volume_attaches_nowhere_else_until_its_detachment_is_in_force(program, cluster):
     with run_controller_plugin(program, cluster) as plugin, ThreadPoolExecutor() as executor:
         for index in range(4):

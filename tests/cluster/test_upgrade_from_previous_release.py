@@ -4,7 +4,9 @@ import os
 
 import pytest
 from checked_load import run_checked_load
+from csi_plugin import run_controller_plugin, unpack_plugin
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, REPOSITORY
+from test_csi_controller import attach_volume, detach_volume, list_granted_hosts, make_node_id
 from test_upgrade import get_versions, restart_nodes, start_nodes
 
 PREVIOUS_VERSION = "0.6.0"
@@ -60,3 +62,16 @@ def test_upgrade_reversal_and_finalization_under_load(make_cluster, protocol, dr
     cluster.stop()
     cluster.start().wait_until_healthy()
     verify_contents(cluster, contents)
+
+
+def test_csi_plugin_detaches_a_deleted_volume_through_the_previous_release(make_cluster, tmp_path):
+    cluster = make_cluster(binary=PREVIOUS_BINARY).start(drive_count=7)
+    node_id = make_node_id("node")
+    with run_controller_plugin(unpack_plugin(tmp_path), cluster) as plugin:
+        for name, options in [("deleted", []), ("purged", ["--purge"])]:
+            volume_id = plugin.create_volume(name)
+            attach_volume(plugin, volume_id, node_id)
+            cluster.run_cli("volume", "delete", name, "--force", *options)
+            detach_volume(plugin, volume_id, node_id)
+    cluster.run_cli("volume", "undelete", "deleted")
+    assert list_granted_hosts(cluster, "deleted") == []
