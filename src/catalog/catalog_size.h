@@ -13,7 +13,12 @@ constexpr size_t kMaxGrowingCatalogSize = kMaxCatalogSize - 28 * kKiB;
 constexpr size_t kMaxProvisionedCatalogSize = 1920 * kKiB;
 // The part of the event log that does not count as provisioned.
 constexpr size_t kEventLogReserve = 48 * kKiB;
+// New NVMe registrations can exceed kMaxProvisionedCatalogSize by this part of kEventLogReserve, which the event log
+// needs only during an outage of the bucket.
+constexpr size_t kRegistrationReserve = 24 * kKiB;
 
+// Appends the ways to make room to `cause`.
+Status make_full_catalog_error(std::string_view cause);
 // Does not depend on which clients are connected.
 size_t compute_provisioned_size(Catalog catalog);
 // Call it after an edit that provisions something. It must leave `margin` bytes.

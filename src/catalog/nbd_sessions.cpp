@@ -23,6 +23,22 @@ bool is_session_id_in_use(const Catalog& catalog, const NbdSession& session) {
     return std::ranges::count(catalog.snapshots.get_entries(), session.generation, &Snapshot::generation) > 0;
 }
 
+// Returns one under `key` that has the address or the host of `session`, or null.
+const NbdSession* find_outdated_session(const Catalog& catalog, const std::string& key, const NbdSession& session) {
+    const auto entry = catalog.nbd_sessions.find(key);
+    if (entry == catalog.nbd_sessions.end()) return nullptr;
+    const auto host = catalog.hosts.find(session.host_name);
+    for (const NbdSession& other : entry->second) {
+        // The host can have been removed, and added again with another name or other addresses.
+        const bool has_same_host =
+            host != catalog.hosts.end() &&
+            (other.host_name == session.host_name || std::ranges::count(host->second.addresses, other.address) > 0);
+        if ((has_same_host || other.address == session.address) && is_session_outdated(catalog, key, other))
+            return &other;
+    }
+    return nullptr;
+}
+
 }  // namespace
 
 uint32_t get_export_id(const Volume& volume) { return volume.is_snapshot() ? volume.generation : volume.id; }
@@ -51,25 +67,25 @@ bool is_session_outdated(const Catalog& catalog, std::string_view key, const Nbd
 }
 
 Status check_no_outdated_session(const Catalog& catalog, const std::string& key, const NbdSession& session) {
-    const auto entry = catalog.nbd_sessions.find(key);
-    if (entry == catalog.nbd_sessions.end()) return {};
-    const auto host = catalog.hosts.find(session.host_name);
-    for (const NbdSession& other : entry->second) {
-        // The host can have been removed, and added again with another name or other addresses.
-        const bool has_same_host =
-            host != catalog.hosts.end() &&
-            (other.host_name == session.host_name || std::ranges::count(host->second.addresses, other.address) > 0);
-        if ((!has_same_host && other.address != session.address) || !is_session_outdated(catalog, key, other)) continue;
-        const std::string_view volume_name = get_session_volume_name(key);
-        const std::string id_name = make_session_key(volume_name, get_export_id(make_session_volume(session)));
+    const auto get_client_name = [](const NbdSession& other) {
+        return other.host_name.empty() ? other.address : other.host_name;
+    };
+    if (const NbdSession* other = find_outdated_session(catalog, kUnknownExportKey, session);
+        other != nullptr && session.generation == kHeadGeneration) {
         return make_error(StatusCode::kFailedPrecondition,
-                          "a client at {} opened {} {} and may be reconnecting; stop it and run "
-                          "`vdarray host clear-sessions {} {}`{}",
-                          other.address, describe_difference(other, session), volume_name,
-                          other.host_name.empty() ? other.address : other.host_name, volume_name,
-                          key == volume_name ? ", or open " + id_name : "");
+                          "the array was restored, and a client of {0} may be reconnecting with later data in its "
+                          "cache; stop such clients and run `vdarray host clear-sessions {0}`",
+                          get_client_name(*other));
     }
-    return {};
+    const NbdSession* other = find_outdated_session(catalog, key, session);
+    if (other == nullptr) return {};
+    const std::string_view volume_name = get_session_volume_name(key);
+    const std::string id_name = make_session_key(volume_name, get_export_id(make_session_volume(session)));
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a client at {} opened {} {} and may be reconnecting; stop it and run "
+                      "`vdarray host clear-sessions {} {}`{}",
+                      other->address, describe_difference(*other, session), volume_name, get_client_name(*other),
+                      volume_name, key == volume_name ? ", or open " + id_name : "");
 }
 
 NbdSession add_session_connection(Catalog& catalog, const std::string& key, const NbdSession& session,

@@ -9,6 +9,9 @@
 
 namespace vdarray {
 
+// The key of a session whose export is unknown. It is always outdated, and refuses every volume.
+constexpr const char* kUnknownExportKey = "*";
+
 // Returns the ID of the export name NAME?id=ID.
 uint32_t get_export_id(const Volume& volume);
 // Returns a key of Catalog::nbd_sessions. `id` is the volume id in the client's export name.
@@ -18,7 +21,7 @@ std::string_view get_session_volume_name(std::string_view key);
 // Ignores the connection counts.
 bool is_same_session(const NbdSession& left, const NbdSession& right);
 bool is_session_outdated(const Catalog& catalog, std::string_view key, const NbdSession& session);
-// Fails if the address or the host of `session` has an outdated session under `key`.
+// Fails if the address or the host of `session` has an outdated session under `key` or kUnknownExportKey.
 Status check_no_outdated_session(const Catalog& catalog, const std::string& key, const NbdSession& session);
 // Returns the stored session that counts the connection, for remove_session_connection.
 NbdSession add_session_connection(Catalog& catalog, const std::string& key, const NbdSession& session,

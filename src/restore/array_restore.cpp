@@ -4,6 +4,7 @@
 
 #include "catalog/catalog_size.h"
 #include "catalog/grant_edits.h"
+#include "catalog/nbd_sessions.h"
 #include "common/mutation.h"
 #include "controller/control_plane/array_format.h"
 #include "restore/current_catalog.h"
@@ -177,6 +178,16 @@ Status renew_grants(Catalog& catalog, const Catalog& current) {
     return {};
 }
 
+// A client can have connected after the newest copy of the catalog, which can be as old as the restore point.
+void add_unknown_sessions(Catalog& catalog) {
+    const auto known_sessions = catalog.nbd_sessions;
+    for (const auto& [name, host] : catalog.hosts) {
+        if (host.addresses.empty()) continue;
+        add_session_connection(catalog, kUnknownExportKey, {.address = host.addresses[0], .host_name = name}, 0, {});
+    }
+    if (encode_catalog(catalog).size() > kMaxGrowingCatalogSize) catalog.nbd_sessions = known_sessions;
+}
+
 // The events after the restore point include whatever made the restore necessary. `catalog` has the source's array id.
 void adopt_event_log(Catalog& catalog, const EventLog& newest) {
     EventLog earlier = std::exchange(catalog.event_log, newest);
@@ -307,7 +318,10 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     }
     const VolumeId first_unused_id = std::max(catalog.next_volume_id, source.next_volume_id);
     catalog.next_volume_id = first_unused_id + kRestoredVolumeIdGap;
-    if (!is_drill) CO_RETURN_IF_ERROR(renew_grants(catalog, current->catalog));
+    if (!is_drill) {
+        CO_RETURN_IF_ERROR(renew_grants(catalog, current->catalog));
+        add_unknown_sessions(catalog);
+    }
     ++catalog.version;
     if (is_drill) {
         catalog.volume_creator_ids.clear();

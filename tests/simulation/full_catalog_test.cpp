@@ -54,6 +54,21 @@ TEST(FullCatalogTest, RefusesGrowthAndAcceptsDeletionsThatFirstTakeSpace) {
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
 }
 
+TEST(FullCatalogTest, RegistrationsLeaveRoomForNbdSessions) {
+    Catalog catalog;
+    catalog.hosts["padding"].nqn.resize(kMaxProvisionedCatalogSize);
+    for (VolumeId id = 1;; ++id) {
+        Catalog edited = catalog;
+        edited.persistent_reservations[id].registrants.resize(32);
+        if (!check_catalog_size(edited, encode_catalog(edited).size(), catalog).ok()) break;
+        catalog = std::move(edited);
+    }
+    EXPECT_FALSE(catalog.persistent_reservations.empty());
+    Catalog edited = catalog;
+    edited.nbd_sessions["data"].push_back({.address = std::string(48 * kKiB, 'a')});
+    EXPECT_EQ(check_catalog_size(edited, encode_catalog(edited).size(), catalog), Status());
+}
+
 TEST(FullCatalogTest, ScheduleReportsItsLimitUntilThereIsRoom) {
     const auto steps = [](Script& script) {
         fill_catalog(script, [](Catalog& catalog) {

@@ -167,7 +167,11 @@ TEST_F(RestoredCredentialsTest, SurvivingNbdClientCannotReconnectToAReplacement)
         add_session_connection(catalog, "v0", make_session(catalog, "db"), 0, Epoch{});
         return Status();
     });
-    const Catalog catalog = restore_hold().catalog;
+    Catalog catalog = restore_hold().catalog;
+    // No copy of the catalog has a session of this host.
+    EXPECT_THAT(check_no_outdated_session(catalog, "v0", make_session(catalog, "web")).ToString(),
+                HasSubstr("host clear-sessions web"));
+    catalog.nbd_sessions.erase(kUnknownExportKey);
     EXPECT_THAT(check_no_outdated_session(catalog, "v0", make_session(catalog, "db")).ToString(),
                 HasSubstr("host clear-sessions db"));
     EXPECT_EQ(check_no_outdated_session(catalog, "v0", make_session(catalog, "web")), Status());

@@ -36,7 +36,12 @@ public:
     }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         CO_RETURN_IF_ERROR((co_await read_catalog()).status());
-        const Status status = array_.edit_catalog(update);
+        if (!array_.injected_update_status.ok()) {
+            Catalog edited = *array_.catalog_;
+            if (update(edited).ok() && encode(edited) == encode(*array_.catalog_)) co_return array_.catalog_;
+        }
+        const Status status =
+            array_.injected_update_status.ok() ? array_.edit_catalog(update) : array_.injected_update_status;
         array_.failed_update_count += !status.ok();
         CO_RETURN_IF_ERROR(status);
         co_return array_.catalog_;

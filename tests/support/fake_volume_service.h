@@ -45,6 +45,7 @@ public:
     bool is_pausing_requests = false;
     bool is_requiring_proofs = false;
     IoStatus injected_status = IoStatus::kOk;
+    Status injected_update_status;  // Of each update_catalog that changes the catalog.
     uint32_t local_shard_mask = 0b0101;
     size_t home_worker_offset = 0;
     std::deque<Submission> paused_submissions;

@@ -1,5 +1,6 @@
 #include "frontend/nbd/connection_recorder.h"
 
+#include "catalog/catalog_size.h"
 #include "catalog/nbd_sessions.h"
 
 namespace vdarray::nbd {
@@ -9,6 +10,21 @@ NbdSession make_session(const Export& target) {
     const BranchId branch = target.dataset.branch == BranchId{target.volume} ? kNoBranch : target.dataset.branch;
     return {target.host.address,      target.host.name_hint, target.volume, target.catalog_version, branch,
             target.dataset.generation};
+}
+
+const NbdSession* find_session(const Catalog& catalog, const Export& target) {
+    const auto entry = catalog.nbd_sessions.find(target.session_key);
+    if (entry == catalog.nbd_sessions.end()) return nullptr;
+    const auto session = std::ranges::find_if(entry->second, [&](const NbdSession& stored) {
+        return stored.address == target.host.address && stored.volume == target.volume;
+    });
+    return session == entry->second.end() ? nullptr : &*session;
+}
+
+Status check_room_for_session(const Catalog& catalog, const Export& target, uint64_t full_version) {
+    return catalog.version != full_version || find_session(catalog, target) != nullptr
+               ? Status()
+               : make_full_catalog_error("the catalog has no room for another session");
 }
 
 Status add_connection(Catalog& catalog, const Export& target, Epoch view, NbdSession& stored_session) {
@@ -42,6 +58,7 @@ Task<Status> ConnectionRecorder::record_connection(CatalogSnapshot catalog, Expo
     target.controller = controller_;
     const bool has_new_generation = target.client && !is_generation_recorded(*catalog, target);
     if (!has_new_generation && has_lost_connection(*catalog, target)) co_return Status();
+    CO_RETURN_IF_ERROR(check_room_for_session(*catalog, target, *full_version_));
     while (true) {
         const Promise<Result<NbdSession>> promise;
         Future<Result<NbdSession>> future = promise.get_future();
@@ -57,12 +74,8 @@ Task<Status> ConnectionRecorder::record_connection(CatalogSnapshot catalog, Expo
 }
 
 bool ConnectionRecorder::has_lost_connection(const Catalog& catalog, const Export& target) const {
-    const auto entry = catalog.nbd_sessions.find(target.session_key);
-    if (entry == catalog.nbd_sessions.end()) return false;
-    const auto session = std::ranges::find_if(entry->second, [&](const NbdSession& stored) {
-        return stored.address == target.host.address && stored.volume == target.volume;
-    });
-    if (session == entry->second.end()) return false;
+    const NbdSession* session = find_session(catalog, target);
+    if (session == nullptr) return false;
     const Epoch view = service_.get_view();
     const size_t follower = 1 - view.get_controller();
     if (session->connection_counts[follower] > 0 && session->view_counters[follower] < view.get_counter()) return true;
@@ -72,10 +85,15 @@ bool ConnectionRecorder::has_lost_connection(const Catalog& catalog, const Expor
 
 Task<> ConnectionRecorder::store_connection(Export target, Promise<Result<NbdSession>> result) {
     const auto session = std::make_shared<NbdSession>();
-    const CatalogUpdate update = [target, view = service_.get_view(), session](Catalog& catalog) {
+    const auto edited_version = std::make_shared<uint64_t>(0);
+    const CatalogUpdate update = [target, view = service_.get_view(), session, edited_version,
+                                  full_version = full_version_](Catalog& catalog) {
+        *edited_version = catalog.version;
+        RETURN_IF_ERROR(check_room_for_session(catalog, target, *full_version));
         return add_connection(catalog, target, view, *session);
     };
     const Status status = co_await commit_client_update(service_, update);
+    if (absl::IsResourceExhausted(status)) *full_version_ = *edited_version;
     if (status.ok() && result.is_abandoned()) {
         const Catalog& catalog = *service_.get_cached_catalog();
         std::erase_if(abandoned_sessions_,

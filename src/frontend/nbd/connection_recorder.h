@@ -4,6 +4,7 @@
 // a client that reconnects after a takeover or a handshake timeout waits for no update, unless it has a new generation.
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "frontend/nbd/export.h"
@@ -37,6 +38,9 @@ private:
     std::multimap<std::string, NbdSession>
         abandoned_sessions_;  // Each counts a connection that closed in its handshake.
     std::set<std::pair<std::string, Bytes>> deferred_sessions_;  // Keys and encoded sessions.
+    // The last catalog version that had no room for a session. A refusal by the commit costs the control thread several
+    // copies of the catalog, so further new sessions of that version are refused earlier, also on that thread.
+    const std::shared_ptr<std::atomic<uint64_t>> full_version_ = std::make_shared<std::atomic<uint64_t>>(0);
     TaskScope tasks_;
 };
 

@@ -118,6 +118,41 @@ TEST_F(NbdNegotiationTest, ClientOpensAnotherVolumeOfTheSameNameOnlyByItsId) {
     open_client("data?client=db&generation=3");
 }
 
+// The session is only in the controller's memory, so the array's state equals that after the controller's exit.
+TEST_F(NbdNegotiationTest, ExpectedFailureClientOfAReadOnlyCatalogReconnectsIntoTheNextVolume) {
+    array.injected_update_status = make_read_only_catalog_error("injected");
+    open_client();
+    publish_catalog_edit([&](Catalog& catalog) { delete_volume(catalog, volume, 0); });
+    add_granted_volume("data", 0);
+    EXPECT_EQ(connect_client().open_export("data"), OptionReply::kAck);
+}
+
+TEST_F(NbdNegotiationTest, FullCatalogGetsOneUpdateForNewSessionsPerVersion) {
+    array.injected_update_status = absl::ResourceExhaustedError("injected");
+    EXPECT_EQ(connect_client().open_export("data"), OptionReply::kErrorPolicy);
+    publish_catalog_edit([](Catalog&) {});
+    clients.clear();
+    for (int index = 0; index < 20; ++index) connect_client();
+    for (TestClient& client : clients) client.send_option(Option::kGo, encode_info_request("data"));
+    for (TestClient& client : clients)
+        EXPECT_EQ(client.stream.receive_object<OptionReplyHeader>().type, OptionReply::kErrorPolicy);
+    EXPECT_EQ(array.failed_update_count, 2);
+    array.injected_update_status = {};
+    publish_catalog_edit([](Catalog&) {});
+    open_client();
+}
+
+TEST_F(NbdNegotiationTest, LoopbackClientIsExclusiveWhereItNeedsAGrant) {
+    Catalog catalog = array.get_catalog();
+    catalog.hosts.at("host").addresses = {"127.0.0.1"};
+    catalog.access_rules.is_loopback_restricted = true;
+    EXPECT_TRUE(is_host_exclusive(catalog.resolve_host_access({.address = "127.0.0.1"})));
+}
+
+TEST_F(NbdNegotiationTest, ExpectedFailureUnrestrictedLoopbackClientIsNotExclusive) {
+    EXPECT_FALSE(is_host_exclusive(array.get_catalog().resolve_host_access({.address = "127.0.0.1"})));
+}
+
 TEST_F(NbdNegotiationTest, ClientOfTwoVolumesIsRefusedWhileTheirNamesAreSwapped) {
     add_granted_volume("wal", 0);
     open_client("data?client=db&generation=1");

@@ -110,6 +110,33 @@ TEST_F(NvmeAccessTest, WriteForTheContentsBeforeARollbackIsRefused) {
     EXPECT_EQ(write_block(get_current_id()), kSuccess);
 }
 
+TEST_F(NvmeAccessTest, ExpectedFailureCachedWriteAppliesAfterARollbackWithoutANewNamespaceId) {
+    publish_catalog_edit([&](Catalog& catalog) {
+        ASSERT_TRUE(request_snapshot(catalog, "old", {volume}, 0).ok());
+        edit_snapshots(catalog, [](Snapshot& snapshot) { snapshot.state = SnapshotState::kActive; });
+        ASSERT_TRUE(roll_back_volumes(catalog, {"data@old"}, "undo", 0).ok());
+    });
+    EXPECT_EQ(write_block(volume), kSuccess);
+}
+
+TEST_F(NvmeAccessTest, ExpectedFailureUnregisteredLoopbackClientKeepsItsNamespaceId) {
+    renew_grant();
+    const Catalog& catalog = array.get_catalog();
+    const HostAccess access = catalog.resolve_host_access({.address = "127.0.0.1", .nqn = "nqn.2027-01.test:local"});
+    EXPECT_NE(find_visible_namespace(catalog, access, volume), nullptr);
+}
+
+// Linux stores the size that each scan has read when that scan ends, so the first path's scan can undo the resize.
+TEST_F(NvmeAccessTest, ExpectedFailureSecondPathReportsAResizeDuringAScanOfTheFirst) {
+    TestQueue& other_admin = create_association().admin;
+    const auto read_size = [&](TestQueue& path) {
+        return load_object<uint64_t>(path.read_identify_page(IdentifyPage::kNamespace, volume));
+    };
+    const uint64_t old_size = read_size(admin);
+    publish_catalog_edit([&](Catalog& catalog) { catalog.volumes[volume].size_bytes *= 2; });
+    EXPECT_EQ(read_size(other_admin), 2 * old_size);
+}
+
 TEST_F(NvmeAccessTest, NamespaceIdStaysUntilTheUpgradeIsFinalized) {
     renew_grant(kFirstFeatureVersion);
     EXPECT_EQ(write_block(volume), kSuccess);
