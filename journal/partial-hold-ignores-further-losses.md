@@ -1,9 +1,10 @@
-# A partial shard ignores further losses while its hold is pending (open)
+# A partial shard ignored further losses while its hold was pending
 
 - **Found by** an independent model tester of holds, as a lead, and confirmed on real processes.
-- **Symptom.** A shard with a lost segment took a hold, and the bucket then lost its other held strips. The hold became `partial` without being taken
-  again. `array hold` exits with 1 for every partial hold, and `verify --bucket-only --hold` names the volume.
-- **Cause.** A partial shard always reports its hold as damaged, so the leader ignores that report. Otherwise it would restart the hold forever.
-- **Not fixed.** The audit would have to know which segments were already lost when the root was chosen. `HeldRoot` stores only `is_partial`, so a
-  complete fix changes a stored format. A list in memory, which was not built, would cover neither a takeover nor a lost footer, after which no audit runs.
-- **Test.** `partial_hold_ignores_further_loss.py` is an expected failure. It showed the bug in 3 of 3 runs, and its control passes.
+- **Symptom.** A shard with a lost segment took a hold, and the bucket then lost its other held strips. The hold became `partial` without being taken again.
+- **Cause.** A partial shard always reported its hold as damaged, so the leader ignored that report.
+- **Fix.** The audit before the activation compares a listing with the segments that were not lost when the hold was taken. After a takeover the hold needs
+  a new marker, so that list need not be stored.
+- **Test.** `DamagedBackupTest.PartialHoldIsTakenAgainAfterAFurtherLoss`. It replaces a reproduction that kept failing after the fix for another reason: the
+  segment that it removed held a footer, so the hold is rightly partial, and the script took that state alone for the bug.
+- **Not a bug.** A hold that is already `partial` is not taken again. It stands for one instant, and another attempt would be of a later one.

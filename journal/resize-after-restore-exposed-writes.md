@@ -22,6 +22,14 @@
   exposed its sectors.
 - **Fix.** The volume is extended to the end of a block that cannot be read. A restore from a manifest needs none of this, because its catalog has
   every size that its shards need.
-- **Limit.** With `--newest-shards --accept-data-loss`, lost pages of the block map still extend nothing. If they are put back, a resize shows that
-  volume's own acknowledged writes.
 - **Test.** `test_a_resize_adds_zeros_after_the_lost_last_block_is_put_back`.
+
+## Lost pages of the block map
+
+- **Symptom.** With `--newest-shards --accept-data-loss`, lost pages extended nothing. Once they were put back, a resize showed the volume's own earlier writes.
+  One lost page also ended the scan of the shard's other volumes.
+- **Fix.** In a restored array, a resize first asks the owner about the added range, and is refused if that has data or is unreadable. It needs no stored state.
+- **Rejected.** The index of a run bounds a lost page only by the next volume's first key, so no size follows from it. A discard of the range destroys the
+  data of a grown file system, and a delayed one could follow a later resize.
+- **Cost.** In a restored array, a resize takes one or two requests to the owner, and fails after 10 s without one.
+- **Test.** `DamagedBackupTest.RestoredVolumeCannotGrowOverItsEarlierWrites`.

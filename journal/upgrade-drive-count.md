@@ -22,5 +22,9 @@ in an array that never started. The fix does not repair an array that 0.2.0 has 
 It cannot be repaired in place: the affected shards have served from empty roots since then, so their old and new writes are two histories of one
 volume. Only 0.2.0 creates that state. The evidence that remains is a strip with a segment id of format 1 under a drive beyond the recorded count.
 `array verify --bucket-only` and `array restore` now look for one, and fail with the shard's number; `--accept-data-loss` continues. That takes one
-listing, and one more per shard after an expansion. Writes that were never flushed leave no such strip, and the running array makes no such check.
+listing, and one more per shard after an expansion. Writes that were never flushed leave no such strip.
 `RestoreRefusesAnArrayWhoseUpgradeRecordedTooFewDriveGroups` plants the strip; 0.2.0 itself was not run.
+
+The running array was still `healthy`. The leader of an array that release 0.1 created now makes the same check when it starts, and `status` is `degraded`
+until the strips are gone (`DamagedBackupTest.StatusReportsAnUpgradeThatRecordedTooFewDriveGroups`). The reads still give zeros. Failing every block that the
+new history lacks would also fail the unwritten blocks of each file system made since, and merging the histories would give a state that the volume never had.

@@ -7,6 +7,7 @@
 #include "admin/snapshot_api.h"
 #include "admin/space_limit_api.h"
 #include "admin/status_report.h"
+#include "admin/volume_growth.h"
 #include "catalog/catalog_size.h"
 #include "catalog/repetition.h"
 #include "catalog/snapshot_edits.h"
@@ -116,8 +117,8 @@ public:
         RETURN_IF_ERROR(catalog.status());
         const Result<const Volume*> volume = get_volume(**catalog, request.name);
         RETURN_IF_ERROR(volume.status());
-        const Result<bool> is_blank =
-            controller_.call([&](ControllerNode& node) { return node.is_volume_blank(**volume, (*catalog)->version); });
+        const Result<bool> is_blank = controller_.call(
+            [&](ControllerNode& node) { return node.is_volume_blank(**volume, (*catalog)->version, /*offset=*/0); });
         RETURN_IF_ERROR(is_blank.status());
         return Json{{"id", (*volume)->id}, {"wwid", format_wwid(**catalog, (*volume)->id)}, {"is_blank", *is_blank}};
     }
@@ -159,6 +160,11 @@ public:
         const Result<SpaceLimitChanges> space_limits = read_space_limits(request.body);
         RETURN_IF_ERROR(space_limits.status());
         changes.space_limits = *space_limits;
+        if (changes.size_bytes) {
+            RETURN_IF_ERROR(controller_.call([&](ControllerNode& node) {
+                return check_added_range_is_blank(node, request.name, *changes.size_bytes);
+            }));
+        }
         const auto update = [name = request.name, changes, is_rename = request.body.size() == 1](Catalog& catalog) {
             if (is_rename) RETURN_IF_ERROR(check_rename_is_new(catalog, name, *changes.name));
             return vdarray::change_volume(catalog, name, changes);

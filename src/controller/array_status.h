@@ -87,6 +87,7 @@ struct ShardStatus {
 
     bool has_local_checkpoint = false;   // Always false from release 0.6.
     bool are_volumes_uncounted = false;  // See StoreStatus. Likewise.
+    std::string upgrade_problem;         // Only of the catalog shard. See watch_unlisted_drive_strips.
 
     // If true, the bucket can lack strips that no drive reports as absent.
     bool has_upload_backlog() const { return has_local_checkpoint || unuploaded_bytes > 0; }
@@ -99,7 +100,7 @@ struct ShardStatus {
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
                           holds, lost_map_volume_limit, origin_id, slow_member_mask, foreign_restore_points,
                           snapshot_bytes, plaintext_bytes, is_plaintext_removed, damaged_snapshots, vacated_slot_mask,
-                          replica, unuploaded_bytes, has_local_checkpoint, are_volumes_uncounted)
+                          replica, unuploaded_bytes, has_local_checkpoint, are_volumes_uncounted, upgrade_problem)
 };
 
 struct ControllerStatus {

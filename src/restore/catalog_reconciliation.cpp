@@ -10,6 +10,39 @@
 #include "store/manifest.h"
 
 namespace vdarray {
+namespace {
+
+// A manifest of release 0.6 lacks Checkpoint::retained_heads. Only a forced takeover damages a volume, so unless one
+// has followed the manifest, the shard's root copy shows the same damage beside the newest catalog.
+std::optional<RetainedHeads> infer_retained_heads(const RestorePoint& point, const ArraySummary& array,
+                                                  const Root& root) {
+    const Catalog& catalog = point.catalog;
+    const std::vector<Catalog>& later_catalogs = array.selected.later_catalogs;
+    const auto copy = array.root_copies.find(root.shard);
+    if (catalog.branches.skipped_branches.empty() || later_catalogs.empty() || copy == array.root_copies.end() ||
+        later_catalogs.back().branches.skipped_branches != catalog.branches.skipped_branches)
+        return std::nullopt;
+    Catalog newest = later_catalogs.back();
+    newest.version_tree = make_version_tree(newest);
+    const ShardDatasets datasets(copy->second, newest);
+    RetainedHeads heads{.branch_limit = catalog.branches.next_branch_id};
+    bool has_damage = false;
+    for (const Volume* volume : list_volume_entries(catalog)) {
+        if (volume->shard != root.shard || volume->is_snapshot()) continue;
+        const BranchId branch = volume->get_dataset().branch;
+        const bool is_damaged = datasets.is_dataset_damaged({branch});
+        has_damage |= is_damaged;
+        if (is_damaged && branch < kFirstDerivedBranchId) heads.omitted_first_branches.push_back(branch);
+        if (!is_damaged && branch >= kFirstDerivedBranchId) heads.derived_branches.push_back(branch);
+    }
+    std::ranges::sort(heads.omitted_first_branches);
+    std::ranges::sort(heads.derived_branches);
+    if (!has_damage) return std::nullopt;
+    // The restored root must fit.
+    return copy->second.checkpoint.retained_heads->packed_branches ? heads.pack_branches() : heads;
+}
+
+}  // namespace
 
 void revive_kept_volumes(Catalog& catalog, HoldId id) {
     for (RecoverableVolume& deleted : std::exchange(catalog.recoverable_volumes, {})) {
@@ -82,11 +115,13 @@ void omit_unrestorable_datasets(RestorePoint& point) {
         fmt::join(point.omitted_datasets.freed_volume_names, ", ")));
 }
 
-void find_damaged_volumes(RestorePoint& point) {
+void find_damaged_volumes(RestorePoint& point, const ArraySummary& array) {
     point.catalog.version_tree = make_version_tree(point.catalog);
     const std::vector<const Volume*> volumes = list_volume_entries(point.catalog);
     for (InspectedShard& shard : point.shards) {
-        if (!shard.root.checkpoint.retained_heads) continue;
+        std::optional<RetainedHeads>& heads = shard.root.checkpoint.retained_heads;
+        if (!heads && !shard.is_root_lost) heads = infer_retained_heads(point, array, shard.root);
+        if (!heads) continue;
         const ShardDatasets datasets(shard.root, point.catalog);
         for (const Volume* volume : volumes) {
             if (volume->shard != shard.root.shard || volume->is_snapshot() ||

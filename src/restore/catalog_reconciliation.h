@@ -13,7 +13,7 @@ void revive_kept_volumes(Catalog& catalog, HoldId id);
 void reconcile_with_catalog(RestorePoint& point);
 void omit_unrestorable_datasets(RestorePoint& point);
 // Finds the volumes whose blocks a shard had freed before a forced takeover accepted an earlier catalog.
-void find_damaged_volumes(RestorePoint& point);
+void find_damaged_volumes(RestorePoint& point, const ArraySummary& array);
 // The shards can be earlier or later than the catalog.
 void reconcile_encryption(RestorePoint& point);
 // A later catalog has every earlier data key, so the current key restores a state from before a rotation.

@@ -10,8 +10,8 @@
 #include "restore/catalog_reconciliation.h"
 #include "restore/shard_inspection.h"
 #include "restore/shard_root_reader.h"
-#include "restore/strip_placement.h"
 #include "restore/timeline_graph.h"
+#include "segment/strip_placement.h"
 
 namespace vdarray {
 namespace {
@@ -208,7 +208,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         if (!point->instant_ms) reconcile_with_catalog(*point);
         reconcile_encryption(*point);
         omit_unrestorable_datasets(*point);
-        find_damaged_volumes(*point);
+        find_damaged_volumes(*point, array);
         const bool lacks_data = !point->list_volume_names(&InspectedVolume::is_unreadable).empty();
         if (!lacks_data && point->count_missing_strips() == 0) co_return point;
         if (lacks_data && !selected.earlier_manifests.empty()) {

@@ -312,8 +312,10 @@ private:
             merger.set_key_range({make_block_key(family, volume.size_bytes), make_end_key(family)});
             while (!merger.is_finished()) {
                 const Result<EntryList> entries = co_await merger.read_next_entries();
-                // assess_segments reports the volumes of a lost map.
-                if (!entries.ok()) co_return absl::IsDataLoss(entries.status()) ? Status() : entries.status();
+                // assess_segments reports the volumes of a lost map, and check_added_range_is_blank guards their
+                // growth.
+                if (absl::IsDataLoss(entries.status())) break;
+                CO_RETURN_IF_ERROR(entries.status());
                 for (const MapEntry& entry : *entries) {
                     if (entry.is_tombstone() || !filter.is_visible(entry.version)) continue;
                     const uint64_t offset = get_block_offset(entry.keys.begin);

@@ -388,7 +388,7 @@ TEST(CatalogServiceTest, RequestForVolumeContentsFailsBeforeTheFirstView) {
         script.wait_for(3s);
         script.injector.heal(crash);
         const auto check_contents = [&](ControllerNode& node) {
-            return node.is_volume_blank(catalog->volumes.begin()->second, catalog->version);
+            return node.is_volume_blank(catalog->volumes.begin()->second, catalog->version, /*offset=*/0);
         };
         const auto result = script.context.try_run_task(script.scenario.array.controllers[1].call(check_contents), 2s);
         EXPECT_TRUE(absl::IsUnavailable(result.value().value().status()));

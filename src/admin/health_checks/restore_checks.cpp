@@ -49,6 +49,14 @@ void check_lost_maps(HealthAssessment& assessment, const Catalog& catalog) {
         "Copy what is readable, or a backup, to new volumes, and delete these with --purge.");
 }
 
+void check_original_drive_count(HealthAssessment& assessment) {
+    const std::string& problem = assessment.status.catalog_shard.upgrade_problem;
+    if (problem.empty()) return;
+    assessment.add_problem(Health::kDegraded, problem,
+                           "Recover the volumes from a backup that predates the upgrade, or check their contents. Then "
+                           "delete that object and the others of its age under its drive group.");
+}
+
 // Only a shard whose owner has listed a foreign copy is sure to have one, and to get its own uploaded again.
 void check_forks(HealthAssessment& assessment, const Catalog& catalog) {
     const auto is_superseded = [](const ShardStatus& shard) { return shard.redundancy.is_root_copy_superseded; };
@@ -141,6 +149,7 @@ void check_restore(HealthAssessment& assessment) {
     const Catalog& catalog = *assessment.status.catalog;
     check_source(assessment, catalog.restore);
     check_lost_maps(assessment, catalog);
+    check_original_drive_count(assessment);
     check_forks(assessment, catalog);
     check_holds(assessment, catalog);
     check_kept_volumes(assessment, catalog);

@@ -36,8 +36,8 @@ public:
     Task<> wait_until_catalog_is_applied(uint64_t version) {
         return coordinator_.wait_until_catalog_is_applied(version);
     }
-    auto is_volume_blank(Volume volume, uint64_t catalog_version) const {
-        return components_.workers.is_volume_blank(std::move(volume), catalog_version);
+    auto is_volume_blank(Volume volume, uint64_t catalog_version, uint64_t offset) const {
+        return components_.workers.is_volume_blank(std::move(volume), catalog_version, offset);
     }
     auto list_damaged_snapshots(ShardId shard, uint64_t catalog_version) const {
         return components_.workers.list_damaged_snapshots(shard, catalog_version);

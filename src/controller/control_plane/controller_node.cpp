@@ -76,8 +76,8 @@ public:
     Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version) override {
         return service_->wait_for_newer_catalog(version);
     }
-    Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version) override {
-        return service_->is_volume_blank(std::move(volume), catalog_version);
+    Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version, uint64_t offset) override {
+        return service_->is_volume_blank(std::move(volume), catalog_version, offset);
     }
     Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) override {
         return service_->get_snapshot_usage(shard);

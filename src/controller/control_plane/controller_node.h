@@ -56,8 +56,8 @@ public:
     // Asks the owner of `shard`. Ascending. Requires kSecondFeatureVersion.
     virtual Task<Result<std::vector<VolumeDataset>>> list_damaged_snapshots(ShardId shard,
                                                                             uint64_t catalog_version) = 0;
-    // True if no block of `volume` has data, counting every write that was acknowledged before the call.
-    virtual Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version) = 0;
+    // True if `volume` has no data from `offset` on, counting every write that was acknowledged before the call.
+    virtual Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version, uint64_t offset) = 0;
     // `drives` lists the array's drives and then new ones, which must be running. Returns the number added.
     virtual Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) = 0;
     // Starts moving this controller's shards to its peer, or cancels that. Its state becomes kDrained when it owns

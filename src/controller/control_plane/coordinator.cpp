@@ -11,6 +11,7 @@
 #include "controller/control_plane/source_monitor.h"
 #include "controller/control_plane/spare_service.h"
 #include "controller/control_plane/topology_discovery.h"
+#include "controller/control_plane/upgrade_monitor.h"
 
 namespace vdarray {
 
@@ -177,6 +178,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(release_source_when_copied(components_.catalog, *restore_points_, callbacks_.get_status));
     role_tasks_.spawn(run_spare_service(relayed_runtime, components_.registry.get_spares(), components_.catalog,
                                         callbacks_.get_status));
+    role_tasks_.spawn(
+        watch_unlisted_drive_strips(relayed_runtime, components_.catalog.get_snapshot(), upgrade_problem_));
     role_tasks_.spawn(run_future_lock_expiry(components_.catalog));
     role_tasks_.spawn(run_snapshot_barriers(components_.catalog, components_.workers, components_.collector));
     role_tasks_.spawn(run_snapshot_schedules(components_.catalog, components_.collector));
@@ -417,6 +420,7 @@ std::optional<ShardStatus> Coordinator::find_catalog_status() const {
         if (replica_) status->replica = replica_->get_status();
         status->outage = log->get_outage();
         status->vacated_slot_mask = log->get_vacated_slots();
+        status->upgrade_problem = upgrade_problem_;
         status->origin_id = log->get_root().lineage.origin_id;
     } else if (!catalog_problem_.empty()) {
         status = ShardStatus{.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_};

@@ -96,7 +96,8 @@ private:
     std::optional<MarkerService> markers_;
     std::optional<RestorePointPublisher> restore_points_;
     std::optional<ReplicaService> replica_;
-    TaskScope role_tasks_;  // Cancelled when the role ends.
+    std::string upgrade_problem_;  // See watch_unlisted_drive_strips.
+    TaskScope role_tasks_;         // Cancelled when the role ends.
     TaskScope tasks_;
 };
 

@@ -76,10 +76,10 @@ public:
         });
     }
 
-    Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version) const {
+    Task<Result<bool>> is_volume_blank(Volume volume, uint64_t catalog_version, uint64_t offset) const {
         Worker& worker = *context_.workers.front();
-        return run_task_on(worker.get_tasks(), [&worker, volume = std::move(volume), catalog_version] {
-            return check_volume_is_blank(worker, volume, catalog_version);
+        return run_task_on(worker.get_tasks(), [&worker, volume = std::move(volume), catalog_version, offset] {
+            return check_volume_is_blank(worker, volume, catalog_version, offset);
         });
     }
 

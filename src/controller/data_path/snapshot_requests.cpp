@@ -83,22 +83,29 @@ Task<Result<std::vector<VolumeDataset>>> fetch_damaged_snapshots(VolumeService& 
     co_return snapshots->unpack_datasets();
 }
 
-Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version) {
-    for (uint64_t offset = 0; offset < volume.size_bytes;) {
-        const IoRequest request{.operation = IoOperation::kGetAllocation,
+Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version,
+                                         uint64_t offset) {
+    while (offset < volume.size_bytes) {
+        // The block map does not show which sectors of a block were written.
+        const bool is_aligned = offset % kBlockSize == 0;
+        const uint64_t end = is_aligned ? volume.size_bytes : std::min(volume.size_bytes, round_up(offset, kBlockSize));
+        const IoRequest request{.operation = is_aligned ? IoOperation::kGetAllocation : IoOperation::kRead,
                                 .shard = volume.shard,
                                 .volume = volume.id,
                                 .offset = offset,
-                                .length = volume.size_bytes - offset,
+                                .length = end - offset,
                                 .dataset = volume.get_dataset(),
                                 .catalog_version = catalog_version};
         const std::optional<IoResult> result =
             co_await await_with_timeout(submit_request(service, request), kAllocationTimeout);
+        if (result && result->status == IoStatus::kDataLoss) co_return false;
         if (!result || result->status != IoStatus::kOk) {
             co_return make_error(StatusCode::kUnavailable,
                                  "the block map of volume {} cannot be read at offset {}; see `vdarray status`",
                                  volume.name, offset);
         }
+        if (std::ranges::any_of(result->data, [](uint8_t byte) { return byte != 0; })) co_return false;
+        if (!is_aligned) offset = end;
         for (const AllocationExtent& extent : result->extents) {
             if (extent.is_allocated) co_return false;
             offset += extent.length;

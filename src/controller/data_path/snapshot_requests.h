@@ -23,7 +23,9 @@ Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& ser
 Task<Result<std::vector<VolumeDataset>>> fetch_damaged_snapshots(VolumeService& service, ShardId shard,
                                                                  uint64_t catalog_version);
 
-// True if no block of `volume` has data. A clone has the blocks of its snapshot, and a lost block counts as data.
-Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version);
+// True if `volume` has no data from `offset` on. A clone has the blocks of its snapshot, and a lost block counts as
+// data.
+Task<Result<bool>> check_volume_is_blank(VolumeService& service, Volume volume, uint64_t catalog_version,
+                                         uint64_t offset);
 
 }  // namespace vdarray

@@ -1,4 +1,4 @@
-#include "restore/strip_placement.h"
+#include "segment/strip_placement.h"
 
 #include <set>
 
