@@ -16,6 +16,10 @@ namespace {
 constexpr int kHedgeDelayFactor = 5;  // Above the tail of a busy worker, to which each rebuild adds 5 or 12 reads.
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr int kMedianStepDivisor = 16;
+// Under general load, 1 read in this many makes a drive overdue. See journal/rebuilds-overloaded-busy-workers.md.
+constexpr int kReadsPerOverdueDrive = 1000;
+constexpr int kTailStepDivisor = 4;
+constexpr Duration kMaxTailLatency = 20ms;
 // Under load a client's read waits longer than this for its epoch check, so requests to a drive can share a packet.
 constexpr Duration kRequestBatchDelay = 250us;
 // At longer intervals few reads would find a second request to their drive.
@@ -114,6 +118,7 @@ private:
     }
 
     Task<> handle_overdue_drive(Duration timeout) {
+        reader_.record_overdue_drive(keys_[read_.strip_index].drive);
         calls_[read_.strip_index]->mark_overdue();
         if (!is_rebuild_faster()) co_await wait_for_sources(timeout);
         if (!result_ && pending_count_ > 0) reader_.hedge_count_.Increment();
@@ -355,13 +360,25 @@ bool StripReader::is_batching_requests() const {
 }
 
 Duration StripReader::get_hedge_delay(uint64_t size) const {
-    return std::max(min_hedge_delay_ + 0ns, kHedgeDelayFactor * median_latency_) + kTransferTimePerByte * size;
+    return std::max({min_hedge_delay_, kHedgeDelayFactor * median_latency_, tail_latency_}) +
+           kTransferTimePerByte * size;
 }
 
 void StripReader::record_latency(Duration latency, uint64_t size) {
     const Duration step = median_latency_ / kMedianStepDivisor;
     const bool is_above = latency > median_latency_ + kTransferTimePerByte * size;
     median_latency_ = std::max(median_latency_ + (is_above ? step : -step), min_hedge_delay_ / kHedgeDelayFactor);
+    tail_latency_ -= tail_latency_ / (kTailStepDivisor * kReadsPerOverdueDrive);
+}
+
+// A rebuild can avoid kParityStripCount drives. If others are overdue too, the cause is load, to which it would add.
+void StripReader::record_overdue_drive(size_t drive) {
+    if (std::ranges::count(overdue_drives_, drive) > 0) return;
+    overdue_drives_.push_back(drive);
+    if (overdue_drives_.size() <= kParityStripCount) return;
+    overdue_drives_.erase(overdue_drives_.begin());
+    const Duration delay = get_hedge_delay(0);
+    tail_latency_ = std::min(delay + delay / kTailStepDivisor, kMaxTailLatency);
 }
 
 }  // namespace vdarray

@@ -25,6 +25,7 @@ private:
     // How long a read of `size` bytes waits for its own drive before it asks the others.
     Duration get_hedge_delay(uint64_t size) const;
     void record_latency(Duration latency, uint64_t size);
+    void record_overdue_drive(size_t drive);
     void record_read_start();
     bool is_batching_requests() const;
 
@@ -36,6 +37,9 @@ private:
     size_t object_hedge_count_ = 0;  // Attempts that read the other objects although their own may be valid.
     // A running estimate over all drives. Unlike a mean, it ignores a few slow drives, and follows general overload.
     Duration median_latency_;
+    // A running estimate of a high quantile, for load that delays all drives in turn and leaves the median low.
+    Duration tail_latency_{};
+    std::vector<size_t> overdue_drives_;  // The last kParityStripCount distinct ones.
     size_t open_read_count_ = 0;
     Duration mean_read_interval_;
     Instant last_read_time_;

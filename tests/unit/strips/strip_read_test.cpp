@@ -160,6 +160,24 @@ TEST_F(StripReadTest, SuddenOverloadOfAllDrivesCausesFewRebuilds) {
     EXPECT_EQ(get_object_read_count(), 0);
 }
 
+TEST_F(StripReadTest, BriefDelaysOfAllDrivesInTurnCauseFewRebuilds) {
+    measure_slowest_read();
+    for (uint64_t index = 0; index < 3000; ++index) {
+        const uint64_t segment = index % kSegmentCount;
+        const size_t strip_index = index % kNarrowDataStripCount;
+        const size_t drive = get_keys(segment)[strip_index].drive;
+        if (index % 11 == 0) set_drive_delay(drive, 2ms);
+        measure_read(segment, strip_index);
+        set_drive_delay(drive, 0ms);
+        simulation.run_for(5ms);
+    }
+    EXPECT_LT(get_parity_read_count(), 20);
+
+    for (int round = 0; round < 20; ++round) measure_slowest_read();
+    drives[3]->get_process().pause();
+    EXPECT_LT(measure_slowest_read(), 2ms);
+}
+
 TEST_F(StripReadTest, ThreeSilentDrivesFallBackToTheObjectStore) {
     for (size_t index = 0; index < 3; ++index) drives[keys[index].drive]->get_process().pause();
     EXPECT_LT(measure_read(0, 0), 300ms);
