@@ -27,3 +27,8 @@ answers it while a closed socket has unsent data. Fencing an address's older con
 knows, and a generation is how it says so.
 
 **Later fix.** Version 0.6 has [exclusive hosts](exclusive-nbd-hosts.md).
+
+**Loopback.** A new array whose nodes are not all on loopback requires grants there too, so its loopback clients are exclusive. An attempt to make the
+other arrays do the same failed: on a build that gave loopback clients an exclusive host, nbdcopy and one fio job worked, but 3 of 4 fio jobs on one
+volume got a reset. All local programs have one address, so they would fence each other. A [probe with data](delayed-first-nbd-write.md) would detect
+a closed socket, but parallel writers would need one per write. Test: `NbdNegotiationTest.ExpectedFailureUnrestrictedLoopbackClientIsNotExclusive`.

@@ -34,3 +34,5 @@ write then equals the first write of a reconnection while the old connection's b
 
 **A payload that imitates `NBD_CMD_DISC`** kept a closed connection's writes, because only the last 28 bytes of its input were examined.
 `request_scanner.h` follows the headers instead.
+
+**Later fix.** A first write now [proves that its client is alive](delayed-first-nbd-write.md).

@@ -32,3 +32,10 @@ GETs and publish 25 restore points, against 8, 35 and 1 without them. The upload
 
 **What remains.** With 3 failed drives in drive group 0, reads must work but the catalog cannot change. A session is then stored when a
 drive returns, and is lost if its controller exits first. A client that last connected before the upgrade from 0.5 has no session.
+
+An attempt to close the first gap made the handshake wait for its session. With 3 failed drives no client could then connect, and so none could read:
+`test_a_connection_that_opens_while_the_catalog_is_read_only_is_recorded_later` failed with a reset after 15 s. The peer's memory would be lost in
+a power cut too. For the second gap the array has no record at all, so only a refusal of every reused name would help.
+Test: `NbdNegotiationTest.ExpectedFailureClientOfAReadOnlyCatalogReconnectsIntoTheNextVolume`.
+
+Sessions do not expire, because a paused VM reconnects after any time, and would then write into the next volume of its name.

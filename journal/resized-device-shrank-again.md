@@ -14,3 +14,7 @@ or while a path's I/O is stalled, can still be undone until that path's next sca
 **Test.** `NvmeAccessTest.OnlyARequestedScanReleasesTheRequestsBehindALimit`.
 
 **Cost.** After each change of a host's volumes, its limited volumes run ahead by up to two queue depths, which they repay.
+
+**An option for the rest, not built.** A path's next scan shows that its previous one has ended, so the other paths could withhold the new size until then.
+A resize would then wait for a silent path's keep-alive timeout, and needs a new message between the controllers.
+`NvmeAccessTest.ExpectedFailureSecondPathReportsAResizeDuringAScanOfTheFirst` shows the gap.

@@ -9,3 +9,8 @@ same namespace, and wrote its cached metadata: "Corrupt inode bitmap". A forced 
 registered has no grant, and still sees the data change.
 
 **Test.** `NvmeAccessTest.WriteForTheContentsBeforeARollbackIsRefused`. **Cost.** A program that keeps the device open across a forced rollback must open it again.
+
+**What remains, by design of `--force`.** Without a new id, a mounted host writes its cache into the new contents. That is so at feature version 1, which
+cannot store the ids, and for an unregistered loopback client, whose documented namespace id is the volume's. Such a client also keeps writing while
+the shards switch one by one, so the undo snapshot of several volumes can be inconsistent. Without `--force` the rollback is refused while it is attached.
+Tests: `NvmeAccessTest.ExpectedFailureCachedWriteApplies*` and `ExpectedFailureUnregisteredLoopbackClient*`.
