@@ -107,6 +107,7 @@ struct Config {
         uint32_t nvme_queue_count = 16;
         uint64_t write_buffer_size = 2 * kGiB;  // Per controller, for its own half of the shards.
         uint64_t map_cache_size = 8 * kGiB;     // Per controller, divided among all shards.
+        uint64_t memory_bytes = 0;  // Of this controller's machine or container. Detected, and not a key. 0: unknown.
     } controller;
 
     struct Log {

@@ -11,9 +11,11 @@ class FragmentCounter {
 public:
     static constexpr uint64_t kSampleInterval = 1024;
 
-    // `write_position` must not decrease from call to call.
-    void add_fragment(LogPosition write_position) {
-        if (++added_count_ % kSampleInterval == 0) sample_positions_.push_back(write_position);
+    // `write_position` must not decrease from call to call. The fragment counts `weight` times, at most
+    // kSampleInterval.
+    void add_fragment(LogPosition write_position, uint64_t weight = 1) {
+        added_count_ += weight;
+        if (added_count_ % kSampleInterval < weight) sample_positions_.push_back(write_position);
     }
     void remove_fragments_before(LogPosition position) {
         sample_positions_.erase(sample_positions_.begin(), std::ranges::lower_bound(sample_positions_, position));

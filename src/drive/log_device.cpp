@@ -6,6 +6,7 @@
 #include "drive/foreign_data.h"
 #include "drive/log_recovery.h"
 #include "drive/superblock_rebuild.h"
+#include "format/backlog_index.h"
 
 namespace vdarray {
 namespace {
@@ -162,7 +163,7 @@ Task<Status> LogDevice::recover(Random& random) {
         co_await recover_ring(ring_, superblock_, [this](const RecordHeader& header, FragmentLocation location) {
             Shard& shard = get_shard(header.shard);
             shard.index.recover_fragment({header, location}, shard.metadata.root);
-            fragments_.add_fragment(location.write_position);
+            count_fragment(header, location.write_position);
         });
     for (const RecordHeader& header : ring.salvaged_headers) get_shard(header.shard).salvaged_headers.push_back(header);
     superblock_.boot_position = ring.head_position;
@@ -398,7 +399,13 @@ bool LogDevice::has_space(uint64_t fragments_size, const Append& request) const 
     // The rest of the reserve is never lent, so that a takeover can repair the tail without the bucket.
     if (request.may_use_reserve) return size <= get_capacity_bytes() + get_reserve_size(1);
     return size <= get_capacity_bytes() && fragments_.get_count() < max_fragment_count_ &&
+           index_entries_.get_count() < get_max_index_entry_count() &&
            writer_->get_head_position() - writer_->get_durable_position() < kMaxUnwrittenBytes;
+}
+
+void LogDevice::count_fragment(const RecordHeader& header, LogPosition write_position) {
+    fragments_.add_fragment(write_position);
+    index_entries_.add_fragment(write_position, count_index_entries(header));
 }
 
 LogPosition LogDevice::store_fragment(const FragmentView& fragment) {
@@ -407,7 +414,7 @@ LogPosition LogDevice::store_fragment(const FragmentView& fragment) {
     if (needs_fragment(header)) {
         const FragmentLocation location = writer_->append_fragment(fragment);
         index.insert_fragment({header, location});
-        fragments_.add_fragment(location.write_position);
+        count_fragment(header, location.write_position);
         return location.write_position;
     }
     const IndexedFragment* stored = index.find_fragment(header.epoch, header.sequence);
@@ -446,6 +453,7 @@ Task<> LogDevice::store_positions() {
     co_await stored_superblock_.wait_until_durable(store_superblock());
     durable_tail_position_ = std::max(durable_tail_position_, tail_position);
     fragments_.remove_fragments_before(durable_tail_position_);
+    index_entries_.remove_fragments_before(durable_tail_position_);
 }
 
 Task<> LogDevice::store_positions_periodically() {
@@ -464,8 +472,9 @@ uint64_t LogDevice::get_reserve_size(size_t window_count) const {
 uint64_t LogDevice::get_capacity_bytes() const { return ring_.get_size() - get_reserve_size(kReservedWindowCount); }
 
 uint64_t LogDevice::get_effective_used_bytes() const {
-    const double fill = std::min(1.0, static_cast<double>(fragments_.get_count()) / max_fragment_count_);
-    return std::max<uint64_t>(get_used_bytes(), fill * get_capacity_bytes());
+    const double fill = std::max(static_cast<double>(fragments_.get_count()) / max_fragment_count_,
+                                 static_cast<double>(index_entries_.get_count()) / get_max_index_entry_count());
+    return std::max<uint64_t>(get_used_bytes(), std::min(1.0, fill) * get_capacity_bytes());
 }
 
 std::vector<ShardId> LogDevice::get_shards_to_flush() const {
@@ -473,7 +482,8 @@ std::vector<ShardId> LogDevice::get_shards_to_flush() const {
     const uint64_t threshold = std::min(head_position, get_capacity_bytes() / kFlushThresholdDivisor);
     const LogPosition limit =
         std::max({flush_position_, head_position - threshold,
-                  fragments_.get_position_of_newest(max_fragment_count_ / kFlushThresholdDivisor)});
+                  fragments_.get_position_of_newest(max_fragment_count_ / kFlushThresholdDivisor),
+                  index_entries_.get_position_of_newest(get_max_index_entry_count() / kFlushThresholdDivisor)});
     std::vector<ShardId> shards;
     for (const auto& [id, shard] : shards_) {
         if (shard.index.get_oldest_position() < limit) shards.push_back(id);

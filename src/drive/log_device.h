@@ -82,8 +82,13 @@ public:
     uint64_t get_capacity_bytes() const;
     bool is_hung() const { return disk_.is_hung(); }
     uint64_t get_used_bytes() const { return writer_->get_head_position() - durable_tail_position_; }
-    // get_used_bytes(), or the fraction of the capacity that the fragments take of their limit if that is more.
+    // get_used_bytes(), or the fraction of the capacity that the fragments or their index entries take of their limit
+    // if that is more.
     uint64_t get_effective_used_bytes() const;
+    // See DriveHeartbeat::max_index_entry_count. The lower of the controllers' limits applies.
+    void set_max_index_entry_count(ControllerIndex controller, uint64_t count) {
+        max_index_entry_counts_[controller] = count == 0 ? UINT64_MAX : count;
+    }
 
     // Oldest first.
     std::vector<ShardId> get_shards_to_flush() const;
@@ -134,12 +139,16 @@ private:
     Task<> run_trim(ShardId id);
     Task<> store_positions();
     Task<> store_positions_periodically();
+    void count_fragment(const RecordHeader& header, LogPosition write_position);
+    uint64_t get_max_index_entry_count() const { return std::ranges::min(max_index_entry_counts_); }
 
     Executor& executor_;
     FailStopDisk& disk_;
     LogMetrics& metrics_;
     const uint64_t max_fragment_count_;
-    FragmentCounter fragments_;  // From `durable_tail_position_` on.
+    FragmentCounter fragments_;      // From `durable_tail_position_` on.
+    FragmentCounter index_entries_;  // Of those fragments.
+    std::array<uint64_t, kControllerCount> max_index_entry_counts_{UINT64_MAX, UINT64_MAX};
     uint64_t boot_id_ = 0;
     Superblock superblock_;
     MirroredValue stored_superblock_;

@@ -229,6 +229,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
     const Instant now = executor_.get_time();
     if (request.presence) {
         presences_[request.controller] = {*request.presence, now, caller.channel.get()};
+        device_.set_max_index_entry_count(request.controller, request.max_index_entry_count);
         directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
         directory_.set_controller(request.controller, request.presence->node);
     }

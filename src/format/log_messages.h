@@ -123,8 +123,9 @@ struct DriveHeartbeat {
     std::optional<ControllerPresence> presence;  // Sent by one connection per controller.
     bool must_erase_free_space = false;          // True during PlaintextStage::kInFreeSpace.
     bool lists_roots = false;
+    uint64_t max_index_entry_count = 0;  // See format/backlog_index.h. Only with `presence`. 0: no limit.
 
-    VDARRAY_TAGGED_FIELDS(controller, presence, must_erase_free_space, lists_roots)
+    VDARRAY_TAGGED_FIELDS(controller, presence, must_erase_free_space, lists_roots, max_index_entry_count)
 };
 
 struct ShardEpoch {

@@ -100,6 +100,7 @@ void apply_controller_defaults(Config& config, size_t index, const NodeResources
     config.io.yield_when_idle |=
         !node.foreground_cpus.empty() && node.foreground_cpus.size() < layout.get_thread_count();
 
+    settings.memory_bytes = resources.memory_bytes;
     const uint64_t heap_size = kControllerCount * settings.write_buffer_size + kControllerWorkingMemory;
     std::optional<uint64_t>& memory = config.preallocation.controller_memory;
     memory = memory.value_or(std::min(heap_size, dedicated.memory_bytes / 4));

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "format/backlog_index.h"
 #include "rpc/handshake.h"
 
 namespace vdarray {
@@ -67,6 +68,8 @@ DriveHeartbeat DriveWatcher::make_heartbeat(size_t drive_group) const {
     heartbeat.presence->may_write_beacons = may_write_beacons_;
     heartbeat.presence->has_detected_fork = has_detected_fork_;
     heartbeat.must_erase_free_space = is_erasure_required_;
+    heartbeat.max_index_entry_count =
+        compute_max_index_entry_count(config_.controller.memory_bytes, std::max(drive_groups_.size(), drive_group + 1));
     heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
     heartbeat.presence->node = config_.controllers[controller_];
     return heartbeat;

@@ -77,6 +77,7 @@ TEST_F(NodeDefaultsTest, HeapCoversAFailoverWithinAQuarterOfTheMemory) {
     EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 7 * kGiB);
     resources.memory_bytes = 4 * kGiB;
     EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, kGiB);
+    EXPECT_EQ(resolve_controller(16).controller.memory_bytes, 4 * kGiB);
 }
 
 TEST_F(NodeDefaultsTest, ClaimsNothingOnAMachineWithAnotherNode) {
