@@ -48,6 +48,8 @@ Status remove_secret(Catalog& catalog, const std::string& name, HostSecretId id,
                           "hosts.allow_unauthenticated = true and restart the controllers one at a time",
                           name);
     }
+    if (secrets.empty() && catalog.feature_version >= kSecondFeatureVersion)
+        catalog.hosts.at(name).has_removed_last_secret = true;
     if (!secrets.empty() || may_disable_authentication) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "this is the last secret of host {}, so any machine could then connect as it; add another one "

@@ -124,12 +124,14 @@ struct Host {
     std::map<HostSecretId, HostSecret> secrets;  // If it has one, its new connections must authenticate.
     Labels labels;
     std::map<VolumeId, NamespaceId> namespace_ids;  // Of granted volumes only. See catalog/namespace_ids.h.
+    // Its last secret was removed at some time. A restore could otherwise not tell it from a later host of its name.
+    bool has_removed_last_secret = false;
 
     // For a granted or revoked volume, the catalog version in which its last grant began. It can be 0 if no revocation
     // preceded that grant.
     uint64_t get_grant_version(VolumeId id) const;
     VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes, kSinceVersion4, revoked_volumes, grant_versions,
-                          allows_multi_conn, nbd_writers, labels, secrets, namespace_ids)
+                          allows_multi_conn, nbd_writers, labels, secrets, namespace_ids, has_removed_last_secret)
 };
 
 // The connections from one address to one export that have not ended with NBD_CMD_DISC. See catalog/nbd_sessions.h.

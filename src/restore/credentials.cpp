@@ -10,11 +10,11 @@
 namespace vdarray {
 namespace {
 
-// A host loses its NQN or an address only by a removal. It also loses its last secret by one.
+// A host loses its NQN or an address only by a removal. It can also lose its last secret by one.
 bool can_be_other_machine(const Host& host, const Host& current) {
     const auto is_kept = [&](const std::string& address) { return std::ranges::count(current.addresses, address) > 0; };
     return (!host.nqn.empty() && host.nqn != current.nqn) || !std::ranges::all_of(host.addresses, is_kept) ||
-           (!host.secrets.empty() && current.secrets.empty());
+           (!host.secrets.empty() && current.secrets.empty() && !current.has_removed_last_secret);
 }
 
 bool was_removed(const std::string& name, const Host& host, const Catalog& current) {
@@ -80,6 +80,7 @@ HostChanges adopt_current_hosts(RestorePoint& point, const Catalog& current, con
         host.nqn = current_host.nqn;
         host.addresses = current_host.addresses;
         host.secrets = current_host.secrets;
+        host.has_removed_last_secret = current_host.has_removed_last_secret;
         if (!host.secrets.empty() && std::ranges::all_of(std::views::values(host.secrets), lacks_data_key))
             changes.locked_out_names.push_back(name);
     }

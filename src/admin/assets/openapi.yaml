@@ -1400,6 +1400,7 @@ components:
             is_stale: {type: boolean, description: Whether the lag is well above store.flush_age plus replica.interval.}
             restore_point: {type: [string, "null"], description: The instant of its newest restore point.}
             oldest_restore_point: {type: [string, "null"]}
+            key_id: {type: [string, "null"], description: The encryption key that opens its newest restore point.}
             remaining_bytes: {type: integer, description: Of the restore point that is being copied.}
             pinned_bytes: {type: integer, description: Garbage that the first bucket keeps for that restore point.}
             is_failing: {type: boolean, description: "Whether copies, those of one drive, or deletions fail."}

@@ -13,16 +13,12 @@ namespace {
 
 constexpr Duration kAuditCheckInterval = 100ms;
 constexpr Duration kUnlistedHoldCheckInterval = 5s;
-constexpr Duration kMinAuditInterval = 30s;
-constexpr Duration kAuditIntervalPerSegment = 40ms;  // 80 minutes for a shard of 5 TB, like a drive's listing.
-constexpr size_t kMaxReportedSegmentCount = 4;       // A drive that finds an object absent lists its whole prefix.
+constexpr size_t kMaxReportedSegmentCount = 4;  // A drive that finds an object absent lists its whole prefix.
 constexpr int kAuditsPerIntervalAfterFailure = 10;
 constexpr size_t kConcurrentVerificationCount = 8;
 constexpr size_t kMaxInvalidSegmentCount = 64;  // An attempt to take a hold then ends.
 // The drives repair only live strips, so a hold needs a later root after this many checks have found damage.
 constexpr int kMaxDamagedCheckCount = 6;
-
-bool is_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
 // Gives true if a forced takeover or an earlier format version has left unreadable sectors in the block map.
 Task<Result<bool>> scan_for_lost_sectors(ChunkReader reader, Bytes encoded_state,
@@ -41,13 +37,8 @@ StoredRootKey make_root_key(const ShardAddress& address, const HeldRoot& held_ro
     return RootCopyKey{address.array_id, held_root.hold_id, address.shard, held_root.epoch, held_root.revision};
 }
 
-bool contains_segment(std::span<const ListedSegment> listed, const ListedSegment& expected) {
-    const auto segment = std::ranges::lower_bound(listed, expected.id, {}, &ListedSegment::id);
-    return segment != listed.end() && segment->id == expected.id && segment->min_strip_size == expected.min_strip_size;
-}
-
 bool contains_all_segments(std::span<const ListedSegment> listed, std::span<const ListedSegment> expected) {
-    return std::ranges::all_of(expected, std::bind_front(contains_segment, listed));
+    return std::ranges::all_of(expected, std::bind_front(is_segment_listed, listed));
 }
 
 }  // namespace
@@ -131,7 +122,8 @@ Task<Result<bool>> ShardHolds::take_hold(HoldId id, RestorePointId restore_point
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
         is_partial = co_await check_strips(root, entry.check);
         if (is_partial.ok() && !*is_partial) is_partial = co_await has_lost_sectors(root.checkpoint.state);
-        if (is_damage(is_partial.status()) && ++damaged_check_count == kMaxDamagedCheckCount) co_return is_partial;
+        if (is_object_damage(is_partial.status()) && ++damaged_check_count == kMaxDamagedCheckCount)
+            co_return is_partial;
         if (!is_partial.ok()) continue;
         Result<std::vector<ListedSegment>> segments = co_await options_.reader.read_segments(root.checkpoint.state);
         if (segments.ok()) entry.segments = *std::move(segments);
@@ -147,7 +139,7 @@ Task<Result<bool>> ShardHolds::take_hold(HoldId id, RestorePointId restore_point
 Task<bool> ShardHolds::audit_pending_hold(HoldId id) {
     Entry& entry = entries_.at(id);
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
-        const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
+        const Result<std::vector<ListedSegment>> whole_segments = co_await options_.reader.list_whole_segments();
         if (!whole_segments.ok()) continue;
         entry.is_audited = contains_all_segments(*whole_segments, entry.check.expected_segments);
         co_return entry.is_audited;
@@ -161,10 +153,10 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
         !redundancy.is_scanning_map && (redundancy.may_affect_all_volumes || !redundancy.unreadable_volumes.empty() ||
                                         !redundancy.unreadable_snapshots.empty());
     Result<std::vector<ListedSegment>> segments = co_await options_.reader.read_segments(root.checkpoint.state);
-    bool is_partial = has_lost_data && is_damage(segments.status());
+    bool is_partial = has_lost_data && is_object_damage(segments.status());
     if (is_partial) segments = co_await options_.reader.read_segments(root.checkpoint.state, /*omits_lost_runs=*/true);
     CO_RETURN_IF_ERROR(segments.status());
-    const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
+    const Result<std::vector<ListedSegment>> whole_segments = co_await options_.reader.list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
     check.unread_ids.clear();
     check.expected_segments.clear();
@@ -172,7 +164,7 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
     for (const ListedSegment& segment : *segments) {
         const bool is_lost =
             redundancy.incomplete_segments && std::ranges::binary_search(*redundancy.incomplete_segments, segment.id);
-        const bool is_unlisted = !is_lost && !contains_segment(*whole_segments, segment);
+        const bool is_unlisted = !is_lost && !is_segment_listed(*whole_segments, segment);
         if (is_unlisted) unlisted_ids.push_back(segment.id);
         if (is_unlisted || (is_lost && !has_lost_data)) check.invalid_ids.push_back(segment.id);
         if (!is_lost && !check.valid_ids.contains(segment.id)) check.unread_ids.push_back(segment.id);
@@ -253,7 +245,7 @@ Task<> ShardHolds::recover_hold(HoldId id, std::optional<RestorePointKey> manife
         } else {
             root = co_await read_newest_root_copy(runtime_, address_.array_id, id, address_.shard);
         }
-        entry.is_damaged = is_damage(root.status());
+        entry.is_damaged = is_object_damage(root.status());
         if (root.ok()) break;
     }
     const HeldRoot held_root{id, root->epoch, root->revision};
@@ -268,7 +260,7 @@ Task<> ShardHolds::load_hold(StoredRootKey key, Entry& entry) {
             entry.max_id = max_id;
             options_.store.request_orphan_sweep();
         }
-        entry.is_damaged = is_damage(segments.status());
+        entry.is_damaged = is_object_damage(segments.status());
         if (!segments.ok()) continue;
         entry.segments = *std::move(segments);
         break;
@@ -291,12 +283,12 @@ Task<> ShardHolds::run_audits() {
         const uint64_t request_count = backup.get_verification_request_count();
         is_audit_requested_ = false;
         bool has_failed = !(co_await audit_holds()).ok();
-        Duration interval = kMinAuditInterval;
+        size_t segment_count = 0;
         for (const auto& [id, entry] : entries_) {
-            if (entry.segments)
-                interval = std::max<Duration>(interval, kAuditIntervalPerSegment * entry.segments->size());
+            if (entry.segments) segment_count = std::max(segment_count, entry.segments->size());
             has_failed |= entry.is_damaged;
         }
+        const Duration interval = get_audit_interval(segment_count);
         const Instant deadline = executor.get_time() + interval / (has_failed ? kAuditsPerIntervalAfterFailure : 1);
         do {
             co_await sleep_for(kAuditCheckInterval);
@@ -310,12 +302,12 @@ Task<Status> ShardHolds::audit_holds() {
     for (const auto& [id, entry] : entries_) {
         if (entry.root_key) keys.push_back(*entry.root_key);
     }
-    const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
+    const Result<std::vector<ListedSegment>> whole_segments = co_await options_.reader.list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
     Status first_error;  // An unreadable root of one hold does not prevent the audit of the others.
     for (const StoredRootKey& key : keys) {
         const Status status = co_await check_held_roots(key);
-        if (!status.ok() && !is_damage(status)) {
+        if (!status.ok() && !is_object_damage(status)) {
             first_error.Update(status);
             continue;
         }
@@ -358,13 +350,6 @@ Task<Result<bool>> ShardHolds::has_lost_sectors(Bytes manifest_state) const {
     co_return co_await run_task_on(*background_thread_.tasks, [=, tree = version_tree_] {
         return scan_for_lost_sectors(reader, manifest_state, tree);
     });
-}
-
-Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {
-    co_return co_await run_task_on(*background_thread_.tasks,
-                                   [storage = background_thread_.storage, address = address_] {
-                                       return storage->list_segments(address, /*needs_all_strips=*/true);
-                                   });
 }
 
 }  // namespace vdarray

@@ -85,7 +85,6 @@ private:
     Task<Status> check_held_roots(StoredRootKey key) const;
     Task<Result<std::vector<StoredRootKey>>> list_held_roots() const;
     Task<Result<bool>> has_lost_sectors(Bytes manifest_state) const;
-    Task<Result<std::vector<ListedSegment>>> list_whole_segments() const;
 
     Options options_;
     const Runtime& runtime_;
