@@ -1,7 +1,13 @@
-# A replica is ambiguous after 120 timelines without a copy (open)
+# After over 120 holds without a copy, a restore from the replica needs `--timeline`
 
-- **Found by** an independent model tester. After 125 holds during an outage of the replica, a restore from it needs `--timeline`. No data is lost.
-- **Cause.** A root records 120 timelines, so the replica's manifests cannot be joined across the gap.
-- **Not fixed.** Taking a manifest from before the recorded ancestry for an ancestor would silently select a discarded fork that made 120 holds.
-  Keeping the replica's last timeline in the root needs a format that can record a gap.
-- **Test.** `BucketSelectionTest.ExpectedFailureReplicaIsUnambiguousAfterManyHoldsWithoutACopy`.
+- **Found by** an independent model tester. It is not fixed: both designs below were rejected by argument, and neither was built.
+- **Cause.** A root records 120 timelines, so nothing joins the replica's manifests from before and after its outage.
+
+| Option | Why not |
+|---|---|
+| Take a manifest that predates the recorded ancestry for an ancestor | It can be of a fork, and the refusal would become a wrong answer. |
+| Keep the timeline of the replica's newest manifest, and drop later ones | The history would no longer be contiguous. The selection of holds and root copies, and the detection of forks, rely on that. |
+
+The error lists the timelines, and `--timeline` restores the newest.
+
+**Test.** `BucketSelectionTest.ExpectedFailureReplicaIsUnambiguousAfterManyHoldsWithoutACopy`.

@@ -168,8 +168,7 @@ Status renew_grants(Catalog& catalog, const Catalog& current) {
     const std::map<std::string, Host> previous_hosts = catalog.hosts;
     for (auto& [name, host] : catalog.hosts) {
         const std::set<VolumeId> ids(host.granted_volumes.begin(), host.granted_volumes.end());
-        revoke_volumes(catalog, host, [](VolumeId) { return true; });
-        RETURN_IF_ERROR(grant_volumes(catalog, host, ids));
+        RETURN_IF_ERROR(restart_grants(catalog, host, ids));
     }
     // A full catalog must remain restorable.
     if (encode_catalog(catalog).size() > kMaxGrowingCatalogSize) {

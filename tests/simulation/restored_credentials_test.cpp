@@ -74,6 +74,18 @@ TEST_F(RestoredCredentialsTest, RemovedHostsGetNoGrantsAlsoIfTheirNameIsReused) 
     run_controllers();
 }
 
+TEST_F(RestoredCredentialsTest, HostWhoseLastSecretWasRemovedKeepsItsGrants) {
+    update_catalog([](Catalog& catalog) {
+        catalog.hosts.at("db").secrets.clear();
+        catalog.hosts.at("db").has_removed_last_secret = true;
+        return set_grants(catalog, "db", {"v0"}, /*is_granted=*/false);
+    });
+    const RestoredArray restored = restore_hold();
+    EXPECT_THAT(restored.host_changes.removed_names, IsEmpty());
+    EXPECT_EQ(restored.catalog.hosts.at("db").granted_volumes.size(), 1);
+    EXPECT_THAT(restored.catalog.hosts.at("db").secrets, IsEmpty());
+}
+
 TEST_F(RestoredCredentialsTest, RevocationsOfTheFirstBucketApplyToARestoreFromTheReplica) {
     copy_to_replica();
     remove_host("db");
