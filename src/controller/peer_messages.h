@@ -71,9 +71,10 @@ struct ReadCatalog {
 
     Epoch view;
     uint64_t known_version = 0;
-    bool should_lock = false;  // Acquires the update lock. See CatalogService.
+    bool should_lock = false;   // Acquires the update lock. See CatalogService.
+    bool ignores_lock = false;  // See CatalogService::read_committed. Release 0.6 waits for the lock's holder anyway.
 
-    VDARRAY_TAGGED_FIELDS(view, known_version, should_lock)
+    VDARRAY_TAGGED_FIELDS(view, known_version, should_lock, ignores_lock)
 };
 
 // To the leader. Releases the update lock. Fails if `lock_id` has expired.

@@ -189,6 +189,8 @@ public:
 
     // Includes every update completed before the call. Gives kUnavailable if the catalog cannot be confirmed.
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
+    // Unlike read_catalog, it does not wait for the update in progress, so one that has failed can apply afterwards.
+    virtual Task<Result<CatalogSnapshot>> read_committed_catalog() = 0;
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
     // The newest catalog that this worker has received. Not null while the ports are open.
     virtual const CatalogSnapshot& get_cached_catalog() const = 0;

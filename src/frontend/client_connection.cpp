@@ -373,9 +373,9 @@ Task<> ClientConnection::transfer_stream(ConnectionPool& target, ConnectionFacto
     close();
 }
 
-Task<CatalogSnapshot> ClientConnection::wait_for_catalog() {
+Task<CatalogSnapshot> ClientConnection::repeat_catalog_read(Task<Result<CatalogSnapshot>> (VolumeService::*read)()) {
     while (true) {
-        Result<CatalogSnapshot> catalog = co_await get_service().read_catalog();
+        Result<CatalogSnapshot> catalog = co_await (get_service().*read)();
         if (catalog.ok()) co_return *std::move(catalog);
         co_await sleep_for(kCatalogRetryInterval);
     }

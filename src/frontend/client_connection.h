@@ -130,7 +130,10 @@ protected:
     // Continues the stream in the object that `factory` makes on the worker of `target`, and closes this object.
     void move_to(ConnectionPool& target, ConnectionFactory factory);
     // Retries until the catalog is confirmed.
-    Task<CatalogSnapshot> wait_for_catalog();
+    Task<CatalogSnapshot> wait_for_catalog() { return repeat_catalog_read(&VolumeService::read_catalog); }
+    Task<CatalogSnapshot> wait_for_committed_catalog() {
+        return repeat_catalog_read(&VolumeService::read_committed_catalog);
+    }
     void spawn(Task<> task) { scope_.spawn(std::move(task)); }
 
     bool is_open() const { return is_open_; }
@@ -159,6 +162,7 @@ private:
     void start_next_proof();
     void close_if_stalled();
     void start_close_timer();
+    Task<CatalogSnapshot> repeat_catalog_read(Task<Result<CatalogSnapshot>> (VolumeService::*read)());
     Task<> transfer_stream(ConnectionPool& target, ConnectionFactory factory);
 
     ConnectionPool& pool_;

@@ -1,6 +1,8 @@
 // Catalog reads and updates are linearizable through both controllers, including updates that fail.
 #include <gtest/gtest.h>
 
+#include "bench/nvme_host.h"
+#include "frontend/nvme/host_setup.h"
 #include "simulation/script.h"
 
 namespace vdarray {
@@ -61,6 +63,32 @@ TEST(CatalogOrderTest, FollowerUpdatesSucceedWhileTheLeaderUpdatesContinuously) 
             ASSERT_EQ(call_controller(script, 1, increment_hold_id).status(), Status());
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
+}
+
+TEST(CatalogOrderTest, NvmeHandshakeWaitsForNoCommitOnSlowLogDevices) {
+    const auto steps = [](Script& script) {
+        constexpr Duration kLogLatency = 400ms;
+        RunContext& context = script.context;
+        const VolumeId volume = script.scenario.get_permanent_workloads().front()->get_record().volume.id;
+        script.set_log_latency(kLogLatency);
+        TaskScope scope(context.client.executor);
+        scope.spawn(update_continuously(script.scenario.array.controllers[0]));
+        for (const ControllerNodeConfig& node : context.config.controllers) {
+            script.wait_for(1s);
+            NvmeHost host(
+                context.client.network,
+                {{node.host, node.nvme_port}, get_subsystem_nqn(context.config.array.name), "nqn.2027-01.test:host"});
+            const auto client = context.try_run_task(host.open_namespace(volume), kLogLatency);
+            EXPECT_TRUE(client && client->ok()) << node.name;
+        }
+        script.set_log_latency(1ms);
+    };
+    RunOptions options = make_run_options({.steps = steps});
+    options.edit_tunables = [edit_tunables = options.edit_tunables](Tunables& tunables) {
+        edit_tunables(tunables);
+        tunables.workload.uses_nvme = true;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }
 
 TEST(CatalogOrderTest, LockOfAPausedFollowerExpiresBeforeALongFailureTimeout) {

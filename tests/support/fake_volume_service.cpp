@@ -34,6 +34,7 @@ public:
         if (!array_.is_catalog_available) co_return absl::UnavailableError("injected");
         co_return array_.catalog_;
     }
+    Task<Result<CatalogSnapshot>> read_committed_catalog() override { return read_catalog(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         CO_RETURN_IF_ERROR((co_await read_catalog()).status());
         if (!array_.injected_update_status.ok()) {

@@ -64,7 +64,6 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       workers_(workers),
       on_catalog_(std::move(on_catalog)),
       batcher_(runtime.executor, drives, config.log.batch_interval),
-      reads_(runtime.executor),
       commits_(runtime.executor),
       updates_(runtime.executor),
       leader_tasks_(runtime.executor) {}
@@ -118,35 +117,39 @@ Task<Result<T>> CatalogService::limit_duration(Task<Result<T>> task) const {
     co_return make_timeout_error();
 }
 
-Task<Result<CatalogSnapshot>> CatalogService::read() { return limit_duration(join_next_read()); }
+Task<Result<CatalogSnapshot>> CatalogService::read() { return limit_duration(join_next_read(reads_)); }
 
-Task<Result<CatalogSnapshot>> CatalogService::join_next_read() {
-    Future<Result<CatalogSnapshot>> result = pending_reads_.emplace_back().get_future();
-    if (reads_.get_task_count() == 0) reads_.spawn(run_pending_reads());
+Task<Result<CatalogSnapshot>> CatalogService::read_committed() {
+    return limit_duration(join_next_read(committed_reads_));
+}
+
+Task<Result<CatalogSnapshot>> CatalogService::join_next_read(ReadQueue& queue) {
+    Future<Result<CatalogSnapshot>> result = queue.readers.emplace_back().get_future();
+    if (queue.tasks.get_task_count() == 0) queue.tasks.spawn(run_pending_reads(queue));
     co_return co_await result;
 }
 
 // A read that is in flight may miss an update that completed since it began, so later callers share the next one.
-Task<> CatalogService::run_pending_reads() {
-    while (!pending_reads_.empty()) {
-        const size_t reader_count = pending_reads_.size();
-        const Result<ConfirmedCatalog> current = co_await limit_duration(read_with_retries(/*should_lock=*/false));
+Task<> CatalogService::run_pending_reads(ReadQueue& queue) {
+    while (!queue.readers.empty()) {
+        const size_t reader_count = queue.readers.size();
+        const Result<ConfirmedCatalog> current = co_await limit_duration(read_with_retries(queue.mode));
         const Result<CatalogSnapshot> catalog =
             current.ok() ? Result<CatalogSnapshot>(current->catalog) : current.status();
-        for (size_t index = 0; index < reader_count; ++index, pending_reads_.pop_front()) {
-            pending_reads_.front().set_value(catalog);
+        for (size_t index = 0; index < reader_count; ++index, queue.readers.pop_front()) {
+            queue.readers.front().set_value(catalog);
         }
     }
 }
 
 // The deadline does not cancel an attempt, because the leader could still grant the lock to it.
-Task<Result<CatalogService::ConfirmedCatalog>> CatalogService::read_with_retries(bool should_lock) {
+Task<Result<CatalogService::ConfirmedCatalog>> CatalogService::read_with_retries(ReadMode mode) {
     const Instant deadline = runtime_.executor.get_time() + 3 * config_.array.failure_timeout;
     while (runtime_.executor.get_time() < deadline) {
         const Epoch view = view_;
         if (view != Epoch{}) {
             const Result<uint64_t> lock_id =
-                co_await limit_duration(log_ ? read_as_leader(view, should_lock) : read_as_follower(view, should_lock));
+                co_await limit_duration(log_ ? read_as_leader(view, mode) : read_as_follower(view, mode));
             if (lock_id.ok() && view_ == view && snapshot_) co_return ConfirmedCatalog{snapshot_, view, *lock_id};
         }
         if (view_ == view) co_await changed_.wait_for(config_.array.heartbeat_interval);
@@ -154,8 +157,10 @@ Task<Result<CatalogService::ConfirmedCatalog>> CatalogService::read_with_retries
     co_return make_timeout_error();
 }
 
-Task<Result<uint64_t>> CatalogService::read_as_leader(Epoch view, bool should_lock) {
+Task<Result<uint64_t>> CatalogService::read_as_leader(Epoch view, ReadMode mode) {
     CO_RETURN_IF_ERROR(co_await confirm_leadership(view));
+    if (mode == ReadMode::kCommitted) co_return 0;
+    const bool should_lock = mode == ReadMode::kLocking;
     const uint64_t awaited_lock_id = lock_id_;
     while (view == view_ && (lock_timer_.is_pending() || commits_.get_task_count() > 0) &&
            (should_lock || lock_id_ == awaited_lock_id)) {
@@ -167,15 +172,16 @@ Task<Result<uint64_t>> CatalogService::read_as_leader(Epoch view, bool should_lo
     co_return ++lock_id_;
 }
 
-Task<Result<uint64_t>> CatalogService::read_as_follower(Epoch view, bool should_lock) {
-    auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0, should_lock});
+Task<Result<uint64_t>> CatalogService::read_as_follower(Epoch view, ReadMode mode) {
+    auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0, mode == ReadMode::kLocking,
+                                                 mode == ReadMode::kCommitted});
     CO_RETURN_IF_ERROR(reply.status());
     if (reply->catalog) publish_catalog(*std::move(reply->catalog));
     co_return reply->lock_id;
 }
 
 Task<Status> CatalogService::fetch_from_leader(Epoch view) {
-    co_return (co_await read_as_follower(view, /*should_lock=*/false)).status();
+    co_return (co_await read_as_follower(view, ReadMode::kAfterLockHolder)).status();
 }
 
 Task<Status> CatalogService::confirm_leadership(Epoch view) {
@@ -244,7 +250,7 @@ Task<Catalog> CatalogService::apply_edits(CatalogSnapshot base, std::span<Pendin
 
 Task<Status> CatalogService::commit_updates(std::span<PendingUpdate> updates) {
     const Instant deadline = runtime_.executor.get_time() + 7 * config_.array.failure_timeout;
-    const Result<ConfirmedCatalog> current = co_await read_with_retries(/*should_lock=*/true);
+    const Result<ConfirmedCatalog> current = co_await read_with_retries(ReadMode::kLocking);
     CO_RETURN_IF_ERROR(current.status());
     // Only a pause of this process takes that long, and its callers may have given up meanwhile.
     if (runtime_.executor.get_time() > deadline) co_return make_timeout_error();
@@ -260,9 +266,11 @@ Task<Status> CatalogService::commit_updates(std::span<PendingUpdate> updates) {
 }
 
 Task<Result<ReadCatalog::Reply>> CatalogService::serve(ReadCatalog request) {
+    const ReadMode unlocked_mode = request.ignores_lock ? ReadMode::kCommitted : ReadMode::kAfterLockHolder;
     // This expires before the follower's timeout, so that a lock is granted only while the follower waits for it.
     const std::optional<Result<uint64_t>> lock_id = co_await await_with_timeout(
-        read_as_leader(request.view, request.should_lock), 2 * config_.array.failure_timeout);
+        read_as_leader(request.view, request.should_lock ? ReadMode::kLocking : unlocked_mode),
+        2 * config_.array.failure_timeout);
     if (!lock_id) co_return make_timeout_error();
     CO_RETURN_IF_ERROR(lock_id->status());
     ReadCatalog::Reply reply{.lock_id = **lock_id};
@@ -300,7 +308,7 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
 Task<> CatalogService::advance_version_periodically() {
     while (true) {
         co_await sleep_for(kVersionAdvanceInterval);
-        const Result<uint64_t> lock_id = co_await read_as_leader(view_, /*should_lock=*/true);
+        const Result<uint64_t> lock_id = co_await read_as_leader(view_, ReadMode::kLocking);
         if (!lock_id.ok()) continue;
         ReplaceCatalog request{view_, *lock_id, *snapshot_};
         ++request.catalog->version;

@@ -27,6 +27,9 @@ public:
 
     // These wait briefly for a role, and end within a few failure timeouts.
     Task<Result<CatalogSnapshot>> read();
+    // Includes every update that has succeeded, but waits for no other, and so for no log device. An update that failed
+    // can take effect afterwards.
+    Task<Result<CatalogSnapshot>> read_committed();
     Task<Result<CatalogSnapshot>> update(CatalogUpdate edit);
     // Gets a newer catalog, if there is one, from the leader of `view`. Needs no role.
     Task<Status> fetch_from_leader(Epoch view);
@@ -46,6 +49,17 @@ public:
     Task<> wait_until_copied() { return log_->get_backup().wait_until_copied(); }
 
 private:
+    enum class ReadMode { kCommitted, kAfterLockHolder, kLocking };
+
+    // The callers that share the reads of one mode.
+    struct ReadQueue {
+        ReadQueue(Executor& executor, ReadMode read_mode) : mode(read_mode), tasks(executor) {}
+
+        const ReadMode mode;
+        std::deque<Promise<Result<CatalogSnapshot>>> readers;
+        TaskScope tasks;  // At most one task.
+    };
+
     struct PendingUpdate {
         CatalogUpdate edit;
         Instant deadline;
@@ -65,12 +79,12 @@ private:
 
     template <typename T>
     Task<Result<T>> limit_duration(Task<Result<T>> task) const;
-    Task<Result<ConfirmedCatalog>> read_with_retries(bool should_lock);
+    Task<Result<ConfirmedCatalog>> read_with_retries(ReadMode mode);
     // These two bring `snapshot_` up to date, and return the id of the lock.
-    Task<Result<uint64_t>> read_as_leader(Epoch view, bool should_lock);
-    Task<Result<uint64_t>> read_as_follower(Epoch view, bool should_lock);
-    Task<Result<CatalogSnapshot>> join_next_read();
-    Task<> run_pending_reads();
+    Task<Result<uint64_t>> read_as_leader(Epoch view, ReadMode mode);
+    Task<Result<uint64_t>> read_as_follower(Epoch view, ReadMode mode);
+    Task<Result<CatalogSnapshot>> join_next_read(ReadQueue& queue);
+    Task<> run_pending_reads(ReadQueue& queue);
     Task<> run_pending_updates();
     Task<> run_batch(std::span<PendingUpdate> batch);
     static Task<Catalog> apply_edits(CatalogSnapshot base, std::span<PendingUpdate> updates);
@@ -94,12 +108,12 @@ private:
     Timer lock_timer_{runtime_.executor};  // Pending while that holder may still start a commit.
     // Kept until the workers have released them, because freeing a large catalog would delay a worker for milliseconds.
     std::vector<CatalogSnapshot> replaced_snapshots_;
-    std::deque<Promise<Result<CatalogSnapshot>>> pending_reads_;
     std::deque<PendingUpdate> pending_updates_;
     Condition changed_;
     Condition stopped_;
     std::unique_ptr<ShardLog> log_;
-    TaskScope reads_;    // At most one task.
+    ReadQueue reads_{runtime_.executor, ReadMode::kAfterLockHolder};
+    ReadQueue committed_reads_{runtime_.executor, ReadMode::kCommitted};
     TaskScope commits_;  // At most one task.
     TaskScope updates_;  // At most one task.
     TaskScope leader_tasks_;

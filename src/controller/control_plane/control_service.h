@@ -14,6 +14,7 @@ public:
     explicit ControlService(const ControlComponents::Options& options);
 
     Task<Result<CatalogSnapshot>> read_catalog() override { return components_.catalog.read(); }
+    Task<Result<CatalogSnapshot>> read_committed_catalog() override { return components_.catalog.read_committed(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         return components_.catalog.update(std::move(update));
     }

@@ -137,6 +137,11 @@ Task<Result<CatalogSnapshot>> Worker::read_catalog() {
         run_task_on(context_.control_tasks, [&context = context_] { return context.control_plane->read_catalog(); }));
 }
 
+Task<Result<CatalogSnapshot>> Worker::read_committed_catalog() {
+    return cache_catalog(run_task_on(
+        context_.control_tasks, [&context = context_] { return context.control_plane->read_committed_catalog(); }));
+}
+
 Task<Result<CatalogSnapshot>> Worker::update_catalog(CatalogUpdate update) {
     return cache_catalog(run_task_on(context_.control_tasks, [&context = context_, update = std::move(update)] {
         return context.control_plane->update_catalog(update);

@@ -34,6 +34,7 @@ public:
         routers_.finish_proof(request, is_proven);
     }
     Task<Result<CatalogSnapshot>> read_catalog() override;
+    Task<Result<CatalogSnapshot>> read_committed_catalog() override;
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override;
     const CatalogSnapshot& get_cached_catalog() const override { return catalog_; }
     size_t get_home_worker(ShardId shard) const override { return routers_.get_home(shard); }

@@ -14,6 +14,7 @@ class ControlPlane {
 public:
     virtual ~ControlPlane() = default;
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
+    virtual Task<Result<CatalogSnapshot>> read_committed_catalog() = 0;
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
     virtual uint64_t get_allocated_size(ShardId shard, VolumeId volume) const = 0;
     virtual Task<RestartVerdict> check_restart(RestartQuery query) = 0;

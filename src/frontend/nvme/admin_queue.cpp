@@ -213,7 +213,7 @@ void AdminQueue::set_configuration(uint32_t configuration) {
 // The host can know of a change from the other path, and shrinks or removes a device if this one contradicts it.
 Task<> AdminQueue::execute_with_confirmed_catalog(CommandIndex index, uint64_t association) {
     std::optional<CatalogSnapshot> catalog;
-    if (!is_catalog_unavailable_) catalog = co_await await_with_timeout(wait_for_catalog(), kCatalogTimeout);
+    if (!is_catalog_unavailable_) catalog = co_await await_with_timeout(wait_for_committed_catalog(), kCatalogTimeout);
     // One confirmation resumes all the commands that waited for it. Each iteration builds one page per queue.
     if (namespaces_.size() > kMaxUnpacedNamespaceCount) {
         const Semaphore::Permit permit = co_await page_semaphore_.acquire_permit();
@@ -233,7 +233,7 @@ Task<> AdminQueue::execute_with_confirmed_catalog(CommandIndex index, uint64_t a
 
 // A host keeps its namespaces after a retryable error, but does not repeat its scan without a notice.
 Task<> AdminQueue::request_rescan_after_outage() {
-    co_await wait_for_catalog();
+    co_await wait_for_committed_catalog();
     is_catalog_unavailable_ = false;
     pending_notices_ |= kEnableNamespaceNotice;
     send_pending_notice();

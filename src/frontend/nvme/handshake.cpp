@@ -26,7 +26,8 @@ private:
 
     // If this process exits, Linux notices that while it awaits the initialization response, but not during Connect.
     Task<> delay_initialization() {
-        is_catalog_available_ = (co_await await_with_timeout(wait_for_catalog(), kMaxInitializationDelay)).has_value();
+        is_catalog_available_ =
+            (co_await await_with_timeout(wait_for_committed_catalog(), kMaxInitializationDelay)).has_value();
         resume_input();
     }
 
@@ -97,7 +98,7 @@ private:
         if (waiting_connect_ && !is_catalog_available_) co_return refuse_waiting_connect();
         set_timeout(0s, {});
         const std::optional<CatalogSnapshot> catalog =
-            co_await await_with_timeout(wait_for_catalog(), deadline_ - get_pool().get_executor().get_time());
+            co_await await_with_timeout(wait_for_committed_catalog(), deadline_ - get_pool().get_executor().get_time());
         if (!waiting_connect_) co_return;
         if (!catalog) co_return refuse_waiting_connect();
         const CommandIndex index = *std::exchange(waiting_connect_, std::nullopt);
