@@ -12,3 +12,10 @@
 - **Cost.** One catalog update after a deletion if no other deleted volume exists. Before finalization, only the comparison between drives
   applies.
 - **Tests.** `DeletionServiceTest.LowerCapacityOfAllDrivesPurgesNoVolume`.
+
+## Before finalization (open)
+
+Take an array whose capacity was always small, and that lost power just after it filled, and one that restarts with a mistyped capacity. Release 0.6 stores no
+capacity, so their catalogs are equal, and the first must purge or its writes wait. A fix needs the new field, which no array may store while it can go back
+to 0.6. Keeping it in the leader's memory would cover no restart of the whole array, and would have to stall the first array.
+`DeletionServiceTest.ExpectedFailureLowerCapacityPurgesNoVolumeBeforeFinalization` shows it.

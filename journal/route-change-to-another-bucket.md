@@ -58,3 +58,22 @@ replica that receives each new token before the node reads it. Every response is
 request would shorten the lag that passes, at one PUT per request, and not remove it.
 
 **Tests.** `BucketDamageTest.ExpectedFailure*` show both cases.
+
+## Failed attempt: keep the copy's restore point until a command
+
+After a detected rollback, the leader deleted none of the manifests that it then listed. The shards keep the segments of every listed manifest, so all other
+collection continued.
+
+| | Without | With |
+|---|---|---|
+| Strips deleted from the copy, in `SharedBucketTest.ExpectedFailureArrayDeletesNoStrip*` | 14 | 0 |
+| Simulator seeds 1 to 500 | | 290 and 487 fail `clean storage`, and pass without |
+
+It was not kept:
+
+- A rollback is then no longer repaired unaided. The bucket keeps up to one more image of the array until an operator deletes the manifest.
+- The list was in the leader's memory, so the next leader deleted the manifests. Storing it takes a catalog update after the detection, which a failover can
+  precede. Nodes that are restarted at the copy detect nothing.
+- By the code, a beacon whose upload timed out and lands late also counts as a rollback, so an ordinary outage could need the operator.
+
+The holds of a copy are kept in any case, and the documented backups consist of holds.
