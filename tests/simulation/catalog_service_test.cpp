@@ -105,6 +105,25 @@ TEST(DeletionServiceTest, LowerCapacityOfAllDrivesPurgesNoVolume) {
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }
 
+// The volume should remain. See journal/lowered-capacity-purged-deleted-volumes.md.
+TEST(DeletionServiceTest, ExpectedFailureLowerCapacityPurgesNoVolumeBeforeFinalization) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 64 * kMiB);
+        const VolumeId id = create_volume(script, "deleted");
+        write_random_data(script, "deleted", 0, 9 * kMiB);
+        delete_volume(script, id);
+        script.wait_for(1s);
+        update_catalog(script, [](Catalog& catalog) {
+            catalog.drive_capacity_bytes = 0;  // As in kFirstFeatureVersion.
+            return Status();
+        });
+        set_data_capacity(script, 2 * kMiB);
+        set_data_capacity(script, 64 * kMiB);
+        EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 0);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
 TEST(DeletionServiceTest, GrowthPurgesOnlyTheOldestVolumeIfItsSnapshotHasEnoughData) {
     const auto steps = [](Script& script) {
         set_data_capacity(script, 8 * kMiB);

@@ -213,19 +213,20 @@ TEST(RestorePointTest, StalledShardDoesNotStopTheCollectionOfOthers) {
     expect_no_violation(steps, /*flush_age=*/200ms);
 }
 
-// The follower's control thread is paused at a random time, which is sometimes between the preparation of a marker and
-// its order.
+// The follower's control thread runs only briefly between its pauses. Some of these intervals end between the
+// preparation of a marker and its order. Each has its own run, because controller 1 yields its shards after a few
+// pauses.
 TEST(RestorePointTest, StalledShardDelaysOtherWritesOnceByAtMostTwoMilliseconds) {
     constexpr Duration kUndisturbedLatency = 600us;
+    Duration run_interval{};
+    int delayed_run_count = 0;
     const auto steps = [&](Script& script) {
         RunContext& context = script.context;
         RecordedConnection* connection = script.connect(0);
         const BlockRequest request{BlockOperation::kWrite, connection->get_volume().size_bytes - kBlockSize,
                                    kBlockSize};
         int delayed_count = 0;
-        for (int round = 0; round < 500 && delayed_count == 0; ++round) {
-            // After 2 s of pauses, controller 1 would yield its shards as slow, and none could stall any more.
-            if (round % 4 == 3) context.wait_for(3s);
+        for (int round = 0; round < 4 && delayed_count == 0; ++round) {
             const Script::FaultId pause = script.injector.pause_controller_thread(1, /*thread=*/0);
             for (const Duration end_time = context.get_time() + 300ms; context.get_time() < end_time;) {
                 const Duration start_time = context.get_time();
@@ -235,11 +236,14 @@ TEST(RestorePointTest, StalledShardDelaysOtherWritesOnceByAtMostTwoMilliseconds)
                 context.wait_for(5ms);
             }
             script.injector.heal(pause);
-            context.wait_for(context.random.generate_duration(10us, 300us));
+            context.wait_for(run_interval);
         }
-        EXPECT_EQ(delayed_count, 1);
+        EXPECT_LE(delayed_count, 1);
+        delayed_run_count += delayed_count;
     };
-    expect_no_violation(steps, /*flush_age=*/10ms);
+    for (run_interval = 10us; run_interval <= 300us; run_interval += 20us)
+        expect_no_violation(steps, /*flush_age=*/10ms);
+    EXPECT_GT(delayed_run_count, 0);
 }
 
 }  // namespace
