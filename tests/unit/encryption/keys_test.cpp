@@ -71,7 +71,8 @@ TEST(DataKeysTest, ARotationKeepsTheOldDataKeysAndNeedsOnlyTheNewKey) {
     EXPECT_THAT(unwrap_data_keys(state, {new_key}).value(), testing::ElementsAre(first_data_key, Not(first_data_key)));
     const auto names_new_key = HasSubstr(format_key_id(compute_key_id(new_key)));
     EXPECT_THAT(get_error(unwrap_data_keys(state, {old_key})), AllOf(HasSubstr("wrong key"), names_new_key));
-    EXPECT_THAT(get_error(unwrap_data_keys(state, {})), AllOf(HasSubstr("is not set"), names_new_key));
+    EXPECT_THAT(get_error(unwrap_data_keys(state, {})),
+                AllOf(HasSubstr("nor encryption.key_command is set"), names_new_key));
 }
 
 TEST(DataKeyNumbers, AreNotReusedAfterAForcedTakeover) {
