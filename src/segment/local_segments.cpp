@@ -15,6 +15,7 @@ constexpr Duration kConnectTimeout = 100ms;
 constexpr Duration kConnectCheckInterval = 2ms;
 constexpr Duration kQueryTimeout = 500ms;
 constexpr Duration kTransferTimeout = 5s;
+constexpr Duration kHedgeSlack = 100ms;
 constexpr Duration kOfferTimeout = 200ms;  // A slower drive gets no further offer until it has answered.
 // Each attempt reads a strip from a local disk, so during an outage a thread makes only one in this time.
 constexpr Duration kOutageAttemptInterval = 50ms;
@@ -158,6 +159,40 @@ Task<Result<Buffer>> LocalSegments::read_strip(StripKey key, uint32_t size) {
     co_return *std::move(strip);
 }
 
+// A drive can answer queries and deliver no strip, so other drives are read too once a read takes twice as long as the
+// completed ones.
+Task<std::vector<IndexedStrip>> LocalSegments::read_siblings(std::deque<StripKey> keys, uint32_t size,
+                                                             size_t needed_count, size_t& lost_count) {
+    const Instant start_time = runtime_.executor.get_time();
+    std::vector<IndexedStrip> siblings;
+    size_t pending_count = 0;
+    size_t late_count = 0;
+    Condition read_finished;
+    Timer hedge_timer(runtime_.executor);
+    const auto finish_read = [&](const StripKey& key, Result<Buffer> strip) {
+        late_count = std::min(late_count, --pending_count);
+        lost_count += absl::IsDataLoss(strip.status());
+        read_finished.notify_all();
+        if (!strip.ok() || siblings.size() == needed_count) return;
+        siblings.push_back({get_strip_index(key), *std::move(strip)});
+        hedge_timer.start(runtime_.executor.get_time() - start_time + kHedgeSlack, [&] {
+            late_count = pending_count;
+            read_finished.notify_all();
+        });
+    };
+    TaskScope reads(runtime_.executor);
+    while (siblings.size() < needed_count && (pending_count > 0 || !keys.empty())) {
+        if (keys.empty() || siblings.size() + pending_count - late_count >= needed_count) {
+            co_await read_finished.wait();
+            continue;
+        }
+        ++pending_count;
+        reads.spawn(forward_result(read_strip(keys.front(), size), std::bind_front(finish_read, keys.front())));
+        keys.pop_front();
+    }
+    co_return siblings;
+}
+
 Task<Result<Buffer>> LocalSegments::recover_strip(StripKey key) {
     const SegmentKeys keys = get_segment_keys(key);
     const StripPresence presence = (co_await query_strips(std::vector<SegmentKeys>(1, keys))).front();
@@ -169,19 +204,12 @@ Task<Result<Buffer>> LocalSegments::recover_strip(StripKey key) {
         lost_count += absl::IsDataLoss(strip.status());
     }
     const size_t data_strip_count = key.segment.get_data_strip_count();
-    std::vector<IndexedStrip> siblings;
-    for (size_t index = 0; index < keys.size() && siblings.size() < data_strip_count;) {
-        std::vector<Task<>> reads;
-        for (const size_t count = data_strip_count - siblings.size(); index < keys.size() && reads.size() < count;
-             ++index) {
-            if (index == own_index || !presence.stored_strips[index]) continue;
-            reads.push_back(forward_result(read_strip(keys[index], presence.strip_size), [&, index](auto strip) {
-                lost_count += absl::IsDataLoss(strip.status());
-                if (strip.ok()) siblings.push_back({index, *std::move(strip)});
-            }));
-        }
-        co_await await_all(std::move(reads));
+    std::deque<StripKey> stored_keys;
+    for (size_t index = 0; index < keys.size(); ++index) {
+        if (index != own_index && presence.stored_strips[index]) stored_keys.push_back(keys[index]);
     }
+    std::vector<IndexedStrip> siblings =
+        co_await read_siblings(std::move(stored_keys), presence.strip_size, data_strip_count, lost_count);
     if (siblings.size() == data_strip_count) co_return rebuild_strip(key, siblings);
     co_return make_error(lost_count > kParityStripCount ? StatusCode::kDataLoss : StatusCode::kUnavailable,
                          "only {} of the {} other strips that a rebuild needs are readable", siblings.size(),

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <bitset>
+#include <deque>
 
 #include "common/throttle.h"
 #include "format/local_strip_messages.h"
 #include "segment/drive_group_deadline.h"
 #include "segment/segment_storage.h"
+#include "segment/strip_rebuild.h"
 #include "segment/upload_progress.h"
 
 namespace vdarray {
@@ -57,6 +59,9 @@ private:
     // These two give kDataLoss if silent drives cannot help.
     Task<Result<Buffer>> read_strip(StripKey key, uint32_t size);
     Task<Result<Buffer>> recover_strip(StripKey key);
+    // Returns `needed_count` valid strips of `keys`, or as many as there are. Adds the damaged ones to `lost_count`.
+    Task<std::vector<IndexedStrip>> read_siblings(std::deque<StripKey> keys, uint32_t size, size_t needed_count,
+                                                  size_t& lost_count);
     Task<> upload_strip(StripKey key, DriveGroupDeadline& deadline, Duration timeout, Promise<bool> segment_outcome);
     // Sets `outcome` to false if an attempt fails.
     Task<> upload_from_drive(StripKey key, Promise<bool> outcome);

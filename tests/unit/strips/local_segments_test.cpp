@@ -107,5 +107,18 @@ TEST_F(LocalSegmentsTest, StoreKeepsItsConnectionsOnASlowLinkAndWhileTheDrivesAr
     EXPECT_TRUE(simulation.run_until([&] { return is_stored; }, 1s));
 }
 
+TEST_F(LocalSegmentsTest, RebuildForAnUploadDoesNotWaitForADriveThatDeliversNoStrip) {
+    ASSERT_TRUE(simulation.run_task(get_executor(), store_segment(0)));
+    const SegmentKeys keys = get_keys(0);
+    ASSERT_TRUE(simulation.run_task(get_executor(), local_segments.upload_segment(keys, 2s)));
+    bucket.objects.erase(format_object_key(keys[0]));
+    crash_drive(keys[0].drive);
+    directories[keys[1].drive]->latency = {.minimum = 1min, .maximum = 1min};
+    const Duration start_time = simulation.get_elapsed_time();
+    EXPECT_TRUE(simulation.run_task(get_executor(), local_segments.upload_segment(keys, 2s)));
+    EXPECT_LT(simulation.get_elapsed_time() - start_time, 500ms);
+    EXPECT_TRUE(is_valid_strip(get_object(keys[0]), keys[0]));
+}
+
 }  // namespace
 }  // namespace vdarray
