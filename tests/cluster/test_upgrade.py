@@ -61,9 +61,10 @@ def get_versions(cluster):
     return {node["name"]: node["version"] for node in status["controllers"] + status["drives"]}
 
 
-def wait_for_action(cluster, expected_text):
+def wait_for_action(cluster, expected_text, expected_health=None):
     def has_action(status):
-        return any(expected_text in problem["action"] for problem in status["problems"])
+        has_text = any(expected_text in problem["action"] for problem in status["problems"])
+        return has_text and expected_health in (None, status["health"])
 
     return cluster.wait_for_status(has_action, f"the status advises {expected_text!r}")
 
@@ -89,7 +90,7 @@ def test_upgrade_with_failures_and_a_reversal_under_load(make_cluster, protocol,
         expected = dict.fromkeys(first_nodes, old_version + "-next") | dict.fromkeys(other_nodes, old_version)
         assert get_versions(cluster) == expected
         assert re.search(rf"^drive-00 .* {old_version}-next ", cluster.run_cli("status").stdout, re.MULTILINE)
-        assert wait_for_action(cluster, f"Restart them with {old_version}-next")["health"] == "healthy"
+        wait_for_action(cluster, f"Restart them with {old_version}-next", expected_health="healthy")
         assert "controller-1, drive-04" in get_finalization_error(cluster)
         for label in ['"next"', '""']:
             wait_until(lambda: f"sender_label={label}" in cluster.read_log("drive-00"), "the wire field has arrived")
