@@ -58,6 +58,7 @@ public:
     }
     void set_version_tree(std::shared_ptr<const VersionTree> tree) override {
         publisher_.set_version_tree(tree);
+        volume_usage_.record_dataset_removals(*tree);
         jobs_.set_version_tree(std::move(tree));
         buffer_.get_change_condition().notify_all();
     }
@@ -98,9 +99,9 @@ public:
         manifest_.start_uploads();
         deleter_.release_dead_segments();
         compactor_.update_redundancy(publisher_.get_redundancy());
-        volume_usage_.set_pool_space(space);
-        discard_cutoff_.update_progress(is_full_ && space.purge_threshold_bytes != 0 && replay_.has_all_headers(),
-                                        applied_sequence_, buffer_, manifest_);
+        const bool is_purge_awaited = is_full_ && space.purge_threshold_bytes != 0 && replay_.has_all_headers();
+        volume_usage_.set_pool_space(space, is_purge_awaited);
+        discard_cutoff_.update_progress(is_purge_awaited, applied_sequence_, buffer_, manifest_);
         const PoolSpace expected_space = forecast_.predict_space(space, compactor_.get_usage());
         flusher_.set_pool_space(expected_space, /*may_exceed_credit=*/!does_space_need_bucket);
         compactor_.set_released_bytes(volume_usage_.get_released_bytes());

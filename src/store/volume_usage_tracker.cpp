@@ -14,6 +14,9 @@ constexpr double kMaxChangedFraction = 0.03;
 constexpr Duration kMinScanInterval = 2s;
 constexpr Duration kMaxScanInterval = 1min;
 constexpr int kIntervalToScanDurationRatio = 20;
+// A stream of removals must not postpone a purge that writes wait for. The snapshots that were deleted before that wait
+// leave the catalog in at most two updates.
+constexpr size_t kMaxRemovalScanCount = 2;
 
 void add_changes(const Run& run, auto& volumes) {
     for (const VolumeUsage& usage : run.footer.volumes) {
@@ -125,9 +128,22 @@ std::optional<uint64_t> VolumeUsageTracker::estimate_max_released_bytes(const st
     return total;
 }
 
-void VolumeUsageTracker::set_pool_space(const PoolSpace& pool) {
+void VolumeUsageTracker::set_pool_space(const PoolSpace& pool, bool is_purge_awaited) {
     is_pool_nearly_full_ = is_pool_nearly_full(pool);
     full_volumes_ = pool.full_volumes;
+    if (!is_purge_awaited) removal_scan_count_ = 0;
+}
+
+void VolumeUsageTracker::record_dataset_removals(const VersionTree& tree) {
+    if (removal_scan_count_ >= kMaxRemovalScanCount) return;
+    const VersionTree& previous_tree = *jobs_.get_version_tree();
+    const auto is_removed = [&tree](const OwnedDataset& owned) { return tree.is_dataset_removed(owned.dataset); };
+    for (auto& [family, count] : volumes_) {
+        if (tree.get_fingerprint(family) == previous_tree.get_fingerprint(family)) continue;
+        const DatasetRange range = previous_tree.get_family_datasets(family);
+        if (std::ranges::any_of(previous_tree.get_datasets().subspan(range.begin, range.get_count()), is_removed))
+            count.needs_scan = count.is_release_unknown = has_unscanned_removal_ = true;
+    }
 }
 
 bool VolumeUsageTracker::has_full_volume(FamilyId family, const VolumeCount& count) const {
@@ -198,6 +214,7 @@ Task<> VolumeUsageTracker::scan_periodically() {
 Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_dataset_scan_due) {
     std::map<FamilyId, uint64_t> changed_block_counts;
     std::vector<KeyRange> ranges;
+    if (std::exchange(has_unscanned_removal_, false)) ++removal_scan_count_;
     for (auto& [volume, count] : volumes_) {
         const uint64_t fingerprint = jobs_.get_version_tree()->get_fingerprint(volume);
         if (!count.is_outdated(fingerprint, is_dataset_scan_due, has_full_volume(volume, count)) && !needs_full_scan_)

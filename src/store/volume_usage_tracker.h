@@ -24,7 +24,10 @@ public:
     // the base run is loaded.
     std::optional<uint64_t> estimate_max_released_bytes(const std::set<FamilyId>& unflushed_drops,
                                                         bool should_count_discards) const;
-    void set_pool_space(const PoolSpace& pool);
+    // `is_purge_awaited` is true while the pool is full and writes wait for a purge.
+    void set_pool_space(const PoolSpace& pool, bool is_purge_awaited);
+    // Call before `tree` replaces the version tree of the jobs.
+    void record_dataset_removals(const VersionTree& tree);
 
 private:
     struct VolumeCount {
@@ -37,7 +40,7 @@ private:
         bool needs_scan = false;             // Although `usage` may be current.
         bool have_datasets_changed = false;  // Since the base run was written.
         uint64_t released_bytes = 0;
-        bool is_release_unknown = false;  // Its datasets differ from those of the base run, and no scan has followed.
+        bool is_release_unknown = false;  // It may have lost a dataset since the base run, and no scan has followed.
     };
 
     bool has_full_volume(FamilyId family, const VolumeCount& count) const;
@@ -54,6 +57,8 @@ private:
     bool needs_full_scan_ = false;  // A run of format version 1 does not list its volumes.
     bool has_scanned_ = false;
     bool is_pool_nearly_full_ = false;
+    bool has_unscanned_removal_ = false;
+    size_t removal_scan_count_ = 0;  // The scans that removals have required since writes began to wait for a purge.
     std::vector<VolumeId> full_volumes_;  // See PoolSpace.
     TaskScope scope_;
 };

@@ -114,6 +114,21 @@ TEST_F(StoreSnapshotTest, RemovalFreesSpaceInFullPool) {
     expect_range({kBranch}, 0, kBlockCount, 3);
 }
 
+TEST_F(StoreSnapshotTest, RemovalCountsAsReleasedBeforeTheNextScan) {
+    write_range(kBranch, 0, kBlockCount, 1);
+    const VolumeDataset snapshot = catalog->take_snapshot(kBranch);
+    write_range(kBranch, 0, kBlockCount, 2);
+    finish_background_work();
+    catalog->take_snapshot(kBranch);
+    ASSERT_EQ(get_usage().released_bytes, 0U);
+
+    const uint64_t live_bytes = get_usage().live_bytes;
+    catalog->remove_dataset(snapshot);
+    for (int count = 0; count < 10'000; ++count, simulation.run_for(1ms))
+        ASSERT_LE(get_usage().live_bytes - get_usage().released_bytes, 0.6 * live_bytes) << "count=" << count;
+    EXPECT_EQ(get_usage().released_bytes, 0U);
+}
+
 TEST_F(StoreSnapshotTest, CloneOutlivesItsSourceAndKeepsOnlyWhatItSees) {
     write_range(kBranch, 0, kBlockCount, 1);
     const VolumeDataset snapshot = catalog->take_snapshot(kBranch);
