@@ -179,7 +179,7 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     ShardSummary shard = ShardSummary::make(runs);
     shard.released_bytes = has_all_runs ? released_bytes_ : 0;
     const uint64_t bytes_flushed_during_deletion = flushed_bytes_per_second_ * (deleter_.get_last_duration() / 1.0s);
-    return plan_collection(
+    std::optional<CollectionPlan> plan = plan_collection(
         {.shard = shard,
          .history = now < reclaim_retry_time_ || !combines_small_segments_ ? CollectionHistory() : history_,
          .pool = pool,
@@ -197,6 +197,11 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
          .write_buffer_size = write_buffer_size_,
          .has_plaintext_to_encrypt = has_plaintext_to_encrypt(runs),
          .has_segments_to_widen = has_segments_to_widen(runs)});
+    // The policy waits for pending deletions, which can need the bucket. A pass without relocation still ends ENOSPC.
+    if (!plan && manifest_.has_local_checkpoint() && is_pool_full(pool) && now >= cooldown_end_time_ &&
+        shard.upper_tombstone_block_count + shard.released_bytes > 0)
+        return CollectionPlan();
+    return plan;
 }
 
 size_t Compactor::count_small_segments(const RunList& runs) const {

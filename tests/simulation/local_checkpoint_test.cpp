@@ -215,6 +215,39 @@ TEST_P(LocalCheckpointTest, FullLocalDisksStopFlushAndKeepTheDurableCheckpoint) 
     });
 }
 
+TEST(FullPoolOutageTest, DiscardsAreCountedWhileDeletionsWaitForTheBucket) {
+    static constexpr uint64_t kDataSize = 2 * kMiB;
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        const uint64_t begin_offset = connection->get_volume().size_bytes - kDataSize;
+        const auto execute_request = [&](BlockOperation operation, uint64_t offset, uint32_t length) {
+            const auto reply = connection->submit({operation, begin_offset + offset, length});
+            EXPECT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, kProgressTimeout));
+        };
+        const auto is_full = [&] { return script.scenario.get_status(0).value().shards.at(0).is_full; };
+        for (uint64_t offset = 0; offset < kDataSize; offset += kMaxRecordPayload)
+            execute_request(BlockOperation::kWrite, offset, kMaxRecordPayload);
+        script.wait_for(30s);
+        ASSERT_TRUE(is_full());
+        script.set_bucket_reachable(false);
+        for (uint64_t offset = 0; offset < kDataSize / 2; offset += kMaxRecordPayload) {
+            execute_request(BlockOperation::kZero, offset, kMaxRecordPayload);
+            script.wait_for(3s);
+        }
+        EXPECT_FALSE(is_full());
+        script.set_bucket_reachable(true);
+        script.wait_for(20s);
+    };
+    RunOptions options = make_run_options({.steps = steps, .flush_age = 1s});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.workload.active_size = kDataSize;
+        tunables.config.store.strip_size = 16 * kKiB;
+        tunables.config.drive.data_capacity = kDataSize * 11 / 10 / kNarrowDataStripCount;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
 TEST_P(LocalCheckpointTest, SnapshotsOfAnotherVolumeKeepNoBlocksWhileARestorePointIsPending) {
     run_steps([](Script& script) {
         VolumeAdmin& admin = script.scenario.admin;
