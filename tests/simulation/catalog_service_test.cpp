@@ -247,6 +247,76 @@ TEST(DeletionServiceTest, ContinuousDiscardsDoNotProlongTheWaitAfterAPurge) {
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }
 
+// The pool holds 40 MiB, of which the snapshot "s" alone has 12 MiB. Returns the id of a volume with 1 MiB.
+VolumeId fill_pool_with_snapshot(Script& script, uint64_t growing_size) {
+    set_data_capacity(script, 8 * kMiB);
+    const VolumeId source_id = create_volume(script, "source");
+    const VolumeId deleted_id = create_volume(script, "deleted");
+    create_volume(script, "growing");
+    write_random_data(script, "deleted", 0, kMiB);
+    write_random_data(script, "source", 0, 12 * kMiB);
+    take_snapshot(script, "s", source_id);
+    write_random_data(script, "source", 0, 12 * kMiB);
+    write_random_data(script, "growing", 0, growing_size);
+    return deleted_id;
+}
+
+void request_snapshot_deletion(Script& script, const std::string& name) {
+    update_catalog(script, [name](Catalog& catalog) { return delete_snapshot(catalog, name); });
+}
+
+TEST(DeletionServiceTest, SnapshotThatWasJustDeletedCausesNoPurge) {
+    const auto steps = [](Script& script) {
+        const VolumeId id = fill_pool_with_snapshot(script, 9 * kMiB);
+        ASSERT_GT(get_bytes_to_purge(get_pool_space(script)), 0);
+        request_snapshot_deletion(script, "s");
+        delete_volume(script, id);
+        script.wait_for(20s);
+        EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 1);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+TEST(DeletionServiceTest, ContinuousSnapshotDeletionsPostponeNoEarlyPurgeForEver) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 2 * kMiB);
+        const VolumeId deleted_id = create_volume(script, "deleted");
+        const VolumeId full_id = create_volume(script, "full");
+        const std::unique_ptr<BlockClient> client = connect_client(script, "full");
+        for (uint64_t offset = 0; try_write_random_data(script, *client, offset); offset += kMaxRecordPayload)
+            script.wait_for(1s);
+        for (int index = 0; index < 200; ++index) {
+            if (index == 10) delete_volume(script, deleted_id);
+            take_snapshot(script, std::to_string(index), full_id);
+            request_snapshot_deletion(script, std::to_string(index));
+            script.wait_for(100ms);
+        }
+        EXPECT_FALSE(script.scenario.array.get_catalog()->can_reclaim_space());
+        set_data_capacity(script, 64 * kMiB);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+TEST(DeletionServiceTest, WritesDoNotWaitForAPurgeThatNeedsTheBucket) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 8 * kMiB);
+        const VolumeId id = create_volume(script, "deleted");
+        create_volume(script, "growing");
+        write_random_data(script, "deleted", 0, 28 * kMiB);
+        delete_volume(script, id);
+        script.set_bucket_reachable(false);
+        write_random_data(script, "growing", 0, 9 * kMiB);
+        EXPECT_TRUE(is_pool_full(get_pool_space(script)));
+        write_random_data(script, "growing", 9 * kMiB, 14 * kMiB);
+        EXPECT_LT(get_stored_fraction(get_pool_space(script)), 1.01);
+        script.set_bucket_reachable(true);
+        write_random_data(script, "growing", 14 * kMiB, 15 * kMiB);
+        script.wait_for(20s);
+        EXPECT_FALSE(is_pool_full(get_pool_space(script)));
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms, .log_size = 64 * kMiB});
+}
+
 TEST(DeletionServiceTest, StalledShardDelaysNoPurgeOfAnotherShard) {
     const auto steps = [](Script& script) {
         std::map<size_t, VolumeId> ids;  // By drive group.

@@ -8,6 +8,31 @@
 #include "controller/pool_status.h"
 
 namespace vdarray {
+namespace {
+
+bool has_local_checkpoint(const ControllerReport* report) {
+    return std::ranges::any_of(report->shards, &ShardStatus::has_local_checkpoint);
+}
+
+// Returns the live bytes that running purges free, and those that early purges can free.
+uint64_t estimate_purgeable_bytes(const StatusCollector& collector, const Catalog& catalog, const PoolSpace& pool,
+                                  const std::set<VolumeId>& locked_ids) {
+    const auto get_used_bytes = [&](const Volume& volume) {
+        return collector.get_volume_usage(volume.shard, volume.id).used_bytes;
+    };
+    uint64_t size = 0;
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (volume.is_deleting && !volume.is_snapshot()) size += get_used_bytes(volume);
+    }
+    // A dropped volume has no usage, and its blocks count as released.
+    if (catalog.is_reclaiming_space) size = std::max(size, pool.usage.released_bytes);
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        if (!locked_ids.contains(deleted.volume.id)) size += get_used_bytes(deleted.volume);
+    }
+    return size;
+}
+
+}  // namespace
 
 StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer,
                                  const WorkerPool& workers, const DriveWatcher& drives, const CatalogSnapshot& catalog)
@@ -218,10 +243,20 @@ void StatusCollector::distribute_pool_space() const {
     PoolSpace pool = get_pool_space();
     pool.full_volumes = list_full_volumes(pool.capacity_bytes);
     if (catalog_) {
-        pool.locked_deleted_volume_count =
-            list_locked_deleted_volumes(*catalog_, runtime_.executor.get_unix_time_ms()).size();
-        if (catalog_->can_reclaim_space(pool.locked_deleted_volume_count))
+        const std::set<VolumeId> locked_ids =
+            list_locked_deleted_volumes(*catalog_, runtime_.executor.get_unix_time_ms());
+        pool.locked_deleted_volume_count = locked_ids.size();
+        if (catalog_->can_reclaim_space(locked_ids.size())) {
             pool.purge_threshold_bytes = get_purge_threshold_bytes(pool);
+            // A purge needs the bucket. Without it, the stores get the live bytes that the purge will leave, so writes
+            // continue in the logs, and flush stops when the local disks are full.
+            if (is_pool_full(pool) &&
+                (pool.is_bucket_lost || std::ranges::any_of(list_reports(), has_local_checkpoint)) &&
+                !is_capacity_lowered(*catalog_, drives_.get_statuses(), pool)) {
+                pool.usage.live_bytes -= std::min(pool.usage.live_bytes - pool.purge_threshold_bytes,
+                                                  estimate_purgeable_bytes(*this, *catalog_, pool, locked_ids));
+            }
+        }
     }
     std::vector<double> write_buffer_fills;
     for (const ShardStatus& shard : local_report_.shards) {
