@@ -204,6 +204,22 @@ def test_a_rotation_ends_an_nbd_connection_that_predates_the_first_secret(cluste
         handle.pread(LBA_SIZE, 0)
 
 
+def test_connections_continue_when_authentication_is_disabled_and_enabled(cluster, volume_id):
+    old_secret = add_secret(cluster)
+    handle = connect_nbd(cluster, old_secret)
+    with connect_nvme(cluster, old_secret) as association:
+        cluster.run_cli("host", "remove-secret", "db", old_secret["id"], "--disable-authentication")
+        association.write_data(volume_id, DATA)
+        assert handle.pread(LBA_SIZE, 0) == DATA
+        first_secret, _ = add_secret(cluster), add_secret(cluster)
+        assert association.read_data(volume_id, LBA_SIZE, 0) == handle.pread(LBA_SIZE, 0) == DATA
+        cluster.run_cli("host", "remove-secret", "db", first_secret["id"])
+        with pytest.raises(ConnectionError):
+            association.read_data(volume_id, LBA_SIZE, 0)
+    with pytest.raises(nbd.Error):
+        handle.pread(LBA_SIZE, 0)
+
+
 def test_secrets_survive_a_restart_and_appear_nowhere(cluster, volume_id):
     secret = add_secret(cluster)
     cluster.stop()

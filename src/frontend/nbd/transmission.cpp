@@ -88,8 +88,9 @@ private:
         if (catalog.version <= export_.catalog_version || (is_session_ending_ && get_queued_output_size() == 0)) return;
         close_if_invalid(catalog);
         export_.catalog_version = catalog.version;
-        if (export_.secret_id == 0)
-            export_.first_secret_id = get_oldest_secret_id(catalog.resolve_host_access(export_.host));
+        const HostAccess access = catalog.resolve_host_access(export_.host);
+        if (!is_authentication_required(access)) export_.secret_id = 0;  // It then predates the next first secret.
+        if (export_.secret_id == 0) export_.first_secret_id = get_oldest_secret_id(access);
     }
 
     void close_if_invalid(const Catalog& catalog) { close_on_error(check_export(catalog, export_), catalog); }

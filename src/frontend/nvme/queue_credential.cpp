@@ -6,6 +6,8 @@ namespace vdarray::nvme {
 
 std::string_view QueueCredential::apply_catalog(const HostAccess& previous, uint64_t previous_version,
                                                 const HostAccess& current) {
+    // A queue whose secret was removed to disable authentication predates its host's next first secret.
+    if (!is_authentication_required(previous) && is_secret_removed(current, proved_id_)) proved_id_ = 0;
     if (proved_id_ != 0) return is_secret_removed(current, proved_id_) ? "its secret was removed" : "";
     if (!is_authentication_required(current)) {
         first_secret_id_ = 0;
