@@ -77,15 +77,16 @@ class NodeService:
             self._nvme_host.remove_earlier_device(request.volume_id, int(namespace_id), paths)
         device = self._nvme_host.wait_for_device(request.volume_id)
         if capability.HasField("mount"):
-            with hold_device(device, request.volume_id):
+            with self._nvme_host.monitor_revocation(request.volume_id), hold_device(device, request.volume_id):
                 self._stage_file_system(request, device)
         return messages.Empty()
 
     def NodeUnstageVolume(self, request: messages.VolumePath) -> messages.Empty:
         require_fields(volume_id=request.volume_id, staging_target_path=request.path)
-        file_systems.sync_mount(Path(request.path))
-        file_systems.unmount_path(Path(request.path))
-        device_mapper.remove_mappings(request.volume_id)
+        with self._nvme_host.monitor_revocation(request.volume_id):
+            file_systems.sync_mount(Path(request.path))
+            file_systems.unmount_path(Path(request.path))
+            device_mapper.remove_mappings(request.volume_id)
         return messages.Empty()
 
     def NodePublishVolume(self, request: messages.Publication) -> messages.Empty:
@@ -114,7 +115,8 @@ class NodeService:
     def NodeUnpublishVolume(self, request: messages.VolumePath) -> messages.Empty:
         require_fields(volume_id=request.volume_id, target_path=request.path)
         path = Path(request.path)
-        file_systems.unmount_path(path)
+        with self._nvme_host.monitor_revocation(request.volume_id):
+            file_systems.unmount_path(path)
         if path.is_dir():
             path.rmdir()
         else:
@@ -132,7 +134,8 @@ class NodeService:
             with hold_device(device, request.volume_id):
                 device_mapper.map_device(request.volume_id, device)
         if not volume_path.is_block_device() and (mount := file_systems.find_mount(path)):
-            file_systems.grow_file_system(device.path, path, mount.file_system_type)
+            with self._nvme_host.monitor_revocation(request.volume_id):
+                file_systems.grow_file_system(device.path, path, mount.file_system_type)
         return messages.NodeExpansionResult(capacity_bytes=device.get_size_bytes())
 
     def NodeGetVolumeStats(self, request: messages.VolumePath) -> messages.VolumeStatistics:

@@ -15,6 +15,7 @@ from pathlib import Path
 from grpc import StatusCode
 
 from .errors import CsiError
+from .nvme_paths import find_deletable_path
 
 FABRICS_DEVICE = Path("/dev/nvme-fabrics")
 DEVICE_TIMEOUT_SECONDS = 30
@@ -64,20 +65,6 @@ def hold_device(device: BlockDevice, wwid: str) -> Iterator[None]:
         yield
 
 
-def delete_reconnecting_paths(device: BlockDevice) -> None:
-    """Deletes those that keep `device`, unless no path is live, as other volumes would then fail."""
-    namespace_id = device.read_attribute("nsid")
-    controllers = {path.parent: path.read_text().strip()
-                   for path in Path("/sys/block", device.name, "device").glob("nvme*/state")}
-    if "live" not in controllers.values():
-        return
-    stale_controllers = [controller for controller, state in controllers.items() if state == "connecting" and any(
-        path.read_text().strip() == namespace_id for path in controller.glob("nvme*n*/nsid"))]
-    for controller in stale_controllers:
-        LOGGER.info("deleting the reconnecting path %s, which keeps the outdated %s", controller.name, device.path)
-        (controller / "delete_controller").write_text("1")
-
-
 def is_multipath_enabled() -> bool:
     directory = Path("/sys/module/nvme_core/parameters")
     if (directory / "multipath").exists():
@@ -104,6 +91,7 @@ class NvmeHost:
         self.nqn = (config_directory / "hostnqn").read_text().strip()
         self._host_id = (config_directory / "hostid").read_text().strip()
         self._secret_path = config_directory / "vdarray.secret"
+        self._deletion_lock = threading.Lock()  # Concurrent deletions could each rely on the other's path.
         self._lock = threading.Lock()
         self._pending_paths: dict[str, dict[str, str]] = {}  # The options of each path to connect, by address.
         self._connect_errors: dict[str, str] = {}
@@ -130,14 +118,38 @@ class NvmeHost:
         deadline = time.monotonic() + DEVICE_TIMEOUT_SECONDS
         while device := find_device(wwid):
             with contextlib.suppress(OSError):  # The kernel can remove the device at any time.
-                if int(device.read_attribute("nsid")) >= namespace_id:
+                if (device_namespace_id := int(device.read_attribute("nsid"))) >= namespace_id:
                     return
-                delete_reconnecting_paths(device)
+                self._delete_reconnecting_path(device, device_namespace_id, is_known_revoked=True)
             self.connect_paths(paths)
             if time.monotonic() > deadline:
                 raise CsiError(StatusCode.UNAVAILABLE, f"{device.path} still belongs to an earlier attachment of "
                                f"volume {wwid} after {DEVICE_TIMEOUT_SECONDS} s")
             time.sleep(RESCAN_POLL_INTERVAL_SECONDS)
+
+    @contextlib.contextmanager
+    def monitor_revocation(self, wwid: str) -> Iterator[None]:
+        """Makes the I/O of the enclosed code fail if the volume is revoked. A reconnecting path would queue it."""
+        is_finished = threading.Event()
+
+        def poll_device() -> None:
+            while not is_finished.wait(RESCAN_POLL_INTERVAL_SECONDS):
+                with contextlib.suppress(OSError, CsiError):  # A device or path can disappear at any time.
+                    self.remove_revoked_device(wwid)
+
+        threading.Thread(target=poll_device, daemon=True).start()
+        try:
+            yield
+        finally:
+            is_finished.set()
+
+    def remove_revoked_device(self, wwid: str) -> None:
+        """Replaces a reconnecting path that keeps the volume's device after its revocation, if there is one."""
+        if device := find_device(wwid):
+            self._read_secrets()  # The path could not be connected again with a malformed file.
+            namespace_id = int(device.read_attribute("nsid"))
+            if options := self._delete_reconnecting_path(device, namespace_id, is_known_revoked=False):
+                self.connect_paths([options])
 
     def wait_for_device(self, wwid: str, minimum_bytes: int = 1) -> BlockDevice:
         deadline = time.monotonic() + DEVICE_TIMEOUT_SECONDS
@@ -149,6 +161,20 @@ class NvmeHost:
                                f"{minimum_bytes} bytes after {DEVICE_TIMEOUT_SECONDS} s{errors}")
             time.sleep(POLL_INTERVAL_SECONDS)
         return device
+
+    def _delete_reconnecting_path(self, device: BlockDevice, namespace_id: int,
+                                  is_known_revoked: bool) -> dict[str, str] | None:
+        """Returns the connect options of the deleted path, or None if no path can be deleted yet."""
+        with self._deletion_lock:
+            path = find_deletable_path(Path("/sys/block", device.name, "device").resolve(), namespace_id,
+                                       is_known_revoked)
+            if path is None:
+                return None
+            options = path.read_connect_options()
+            LOGGER.info("deleting the reconnecting path %s, which keeps the outdated %s", path.directory.name,
+                        device.path)
+            path.delete_path()
+            return options
 
     def _read_secrets(self) -> dict[str, str]:
         """Returns the kernel's options, or none if the file is absent or empty."""

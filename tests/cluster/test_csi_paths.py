@@ -1,24 +1,29 @@
-"""The options with which vdarray-csi connects a path. Files replace those of the kernel."""
+"""How vdarray-csi connects and replaces paths. Files replace those of the kernel."""
 
+import ctypes
 import importlib
 import os
 import queue
+import shutil
 import threading
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
-from harness import REPOSITORY
+from harness import REPOSITORY, run_command
 
 PATH = {"transport": "tcp", "traddr": "127.0.0.1", "trsvcid": "4420"}
 SECRET_OPTIONS = {"dhchap_secret": "first", "dhchap_ctrl_secret": "second"}
+WWID = "eui.1"
+INTERNAL_PATH_ERROR = 0x300
 
 
 class MockNode:
     def __init__(self, monkeypatch, root_directory):
         monkeypatch.syspath_prepend(REPOSITORY / "csi")
         self.nvme = importlib.import_module("vdarray_csi.nvme")
+        self.nvme_paths = importlib.import_module("vdarray_csi.nvme_paths")
         self.config_directory = root_directory
         self.parameter_directory = root_directory / "sys/module/nvme_core/parameters"
         self.parameter_directory.mkdir(parents=True)
@@ -26,14 +31,49 @@ class MockNode:
             (root_directory / name).write_text(name)
         (self.parameter_directory / "multipath").write_text("Y\n")
         self._connections = queue.Queue()
-        monkeypatch.setattr(self.nvme, "Path", lambda *parts: root_directory / Path(*parts).relative_to("/"))
+        self.device_directory = root_directory / "sys/block/nvme0n1"
+        self.active_namespace_ids, self.identify_status, self.deleted_names = set(), 0, []
+        for module in (self.nvme, self.nvme_paths):
+            monkeypatch.setattr(module, "Path", lambda *parts: root_directory / Path(*parts).relative_to("/"))
+        monkeypatch.setattr(self.nvme_paths, "fcntl", mock.Mock(ioctl=self._identify_namespace))
+        monkeypatch.setattr(self.nvme_paths.NvmePath, "delete_path", lambda path: self._delete_path(path.directory))
         monkeypatch.setattr(self.nvme, "FABRICS_DEVICE", root_directory / "nvme-fabrics")
         monkeypatch.setattr(self.nvme, "write_connect_options", self._connections.put)
 
     def connect_path(self, path):
         """Returns the options that the kernel gets."""
         self.nvme.NvmeHost(self.config_directory).connect_paths([path])
+        return self.wait_for_connection()
+
+    def wait_for_connection(self):
         return self._connections.get(timeout=60)
+
+    def add_path(self, index, state, namespace_ids, **attributes):
+        """Also adds the device of WWID, which is namespace 1."""
+        files = {"state": state, "address": f"traddr=127.0.0.1,trsvcid={4420 + index},src_addr=127.0.0.1", **attributes}
+        files |= {f"nvme0c{index}n{namespace_id}/nsid": namespace_id for namespace_id in namespace_ids}
+        files = {f"device/nvme{index}/{name}": value for name, value in files.items()}
+        files |= {"nsid": 1, "wwid": WWID, "size": 8, "../../../dev/nvme0n1": "", f"../../../dev/nvme{index}": ""}
+        for name, value in files.items():
+            path = (self.device_directory / name).resolve()
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(f"{value}\n")
+
+    def try_remove_earlier_device(self, monkeypatch):
+        """Makes one attempt, and returns the names of the deleted paths."""
+        monkeypatch.setattr(self.nvme, "DEVICE_TIMEOUT_SECONDS", -1)
+        with pytest.raises(Exception, match="earlier attachment"):
+            self.nvme.NvmeHost(self.config_directory).remove_earlier_device(WWID, 100, [])
+        return self.deleted_names
+
+    def _delete_path(self, directory):
+        shutil.rmtree(directory)
+        self.deleted_names.append(directory.name)
+
+    def _identify_namespace(self, device, request, command):
+        _, namespace_id, address, size = self.nvme_paths.ADMIN_COMMAND.unpack(command)
+        ctypes.memset(address, self.identify_status == 0 and namespace_id in self.active_namespace_ids, size)
+        return self.identify_status
 
 
 @pytest.fixture
@@ -71,16 +111,56 @@ def test_a_request_during_a_connection_attempt_causes_another_attempt(node, monk
 
 
 @pytest.mark.parametrize("first_state, expected_names", [("live", ["nvme1"]), ("connecting", [])])
-def test_only_a_reconnecting_path_with_the_earlier_device_is_deleted(node, first_state, expected_names):
-    device_directory = node.config_directory / "sys/block/nvme0n1"
+def test_only_a_reconnecting_path_with_the_earlier_device_is_deleted(node, monkeypatch, first_state, expected_names):
     for index, (state, namespace_id) in enumerate([(first_state, 1), ("connecting", 1), ("connecting", 2)]):
-        path_directory = device_directory / f"device/nvme{index}/nvme0c{index}n1"
-        path_directory.mkdir(parents=True)
-        (path_directory / "nsid").write_text(f"{namespace_id}\n")
-        (path_directory.parent / "state").write_text(f"{state}\n")
-    (device_directory / "nsid").write_text("1\n")
-    node.nvme.delete_reconnecting_paths(node.nvme.BlockDevice("nvme0n1"))
-    assert [path.parent.name for path in device_directory.glob("device/*/delete_controller")] == expected_names
+        node.add_path(index, state, [namespace_id])
+    assert node.try_remove_earlier_device(monkeypatch) == expected_names
+
+
+def test_a_path_is_deleted_only_after_a_live_path_has_scanned_its_granted_volumes(node, monkeypatch):
+    node.add_path(0, "connecting", [1, 2, 3, 4])
+    node.active_namespace_ids = {2, 4}
+    for scanned_ids, expected_names in [([], []), ([2], []), ([2, 4], ["nvme0"])]:
+        node.add_path(1, "live", scanned_ids)
+        assert node.try_remove_earlier_device(monkeypatch) == expected_names
+
+
+@pytest.mark.parametrize("identify_status, secret", [(INTERNAL_PATH_ERROR, "none"), (0, "DHHC-1")])
+def test_a_path_is_kept_if_the_live_path_cannot_confirm_a_revocation(node, monkeypatch, identify_status, secret):
+    node.add_path(0, "connecting", [1, 2], dhchap_secret=secret)
+    node.add_path(1, "live", [], dhchap_secret="none")
+    node.identify_status = identify_status
+    assert node.try_remove_earlier_device(monkeypatch) == []
+
+
+def test_a_reconnecting_path_is_replaced_only_after_the_revocation_of_the_monitored_volume(node):
+    node.add_path(0, "connecting", [1], transport="tcp", subsysnqn="array", kato=1, reconnect_delay=2,
+                  ctrl_loss_tmo="off")
+    node.add_path(1, "live", [])
+    host = node.nvme.NvmeHost(node.config_directory)
+    node.active_namespace_ids = {1}
+    host.remove_revoked_device(WWID)
+    assert node.deleted_names == []
+    node.active_namespace_ids = set()
+    with host.monitor_revocation(WWID):
+        options = node.wait_for_connection()
+    assert node.deleted_names == ["nvme0"]
+    assert options == PATH | {"nqn": "array", "keep_alive_tmo": "1", "reconnect_delay": "2", "ctrl_loss_tmo": "-1",
+                              "hostnqn": "hostnqn", "hostid": "hostid"}
+
+
+def test_unstaging_ends_a_sync_that_a_reconnecting_path_blocks(node, monkeypatch, tmp_path):
+    run_command("protoc", f"--proto_path={REPOSITORY}/csi", f"--python_out={tmp_path}", "vdarray_csi/messages.proto")
+    package = importlib.import_module("vdarray_csi")
+    monkeypatch.setattr(package, "__path__", [*package.__path__, str(tmp_path / "vdarray_csi")])
+    node_service = importlib.import_module("vdarray_csi.node_service")
+    monkeypatch.setattr(node_service, "device_mapper", mock.Mock())
+    monkeypatch.setattr(node_service, "file_systems", mock.Mock(sync_mount=lambda path: node.wait_for_connection()))
+    node.add_path(0, "connecting", [1])
+    node.add_path(1, "live", [])
+    service = node_service.NodeService(None, node.nvme.NvmeHost(node.config_directory), "node")
+    service.NodeUnstageVolume(mock.Mock(volume_id=WWID, path="/mnt"))
+    assert node.deleted_names == ["nvme0"]
 
 
 def test_a_connection_that_times_out_is_an_error(monkeypatch):
