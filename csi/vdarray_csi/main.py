@@ -8,6 +8,7 @@ import socket
 import sys
 from pathlib import Path
 
+from . import periodic_tasks
 from .array_client import ArrayClient
 from .controller_service import ControllerService
 from .identity_service import IdentityService
@@ -56,9 +57,14 @@ def run_plugin(version: str) -> None:
     services: dict[str, object] = {"Identity": IdentityService(version)}
     if arguments.role != "node":
         services["Controller"] = ControllerService(client)
+        periodic_tasks.start_periodic_task(periodic_tasks.CloneSnapshotCollector(client).delete_abandoned_snapshots,
+                                           periodic_tasks.SNAPSHOT_CHECK_INTERVAL_SECONDS)
     try:
         if arguments.role != "controller":
-            services["Node"] = NodeService(client, NvmeHost(arguments.nvme_directory), arguments.node_name)
+            nvme_host = NvmeHost(arguments.nvme_directory)
+            services["Node"] = NodeService(client, nvme_host, arguments.node_name)
+            periodic_tasks.start_periodic_task(periodic_tasks.PathMonitor(client, nvme_host).connect_missing_paths,
+                                               periodic_tasks.PATH_CHECK_INTERVAL_SECONDS)
         server = start_server(arguments.listen, services)
     except (OSError, RuntimeError) as error:
         sys.exit(f"vdarray-csi: {error}")

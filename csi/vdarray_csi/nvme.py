@@ -15,7 +15,7 @@ from pathlib import Path
 from grpc import StatusCode
 
 from .errors import CsiError
-from .nvme_paths import find_deletable_path
+from .nvme_paths import NvmePath, find_deletable_path
 
 FABRICS_DEVICE = Path("/dev/nvme-fabrics")
 DEVICE_TIMEOUT_SECONDS = 30
@@ -23,6 +23,8 @@ POLL_INTERVAL_SECONDS = 0.05
 RESCAN_POLL_INTERVAL_SECONDS = 0.5
 CONNECT_RETRY_INTERVAL_SECONDS = 2
 SECTOR_SIZE = 512
+CONTROLLER_COUNT = 2
+SUBSYSTEM_NQN_PREFIX = "nqn.2027-01.dev.vdarray:"
 LOGGER = logging.getLogger(__name__)
 
 
@@ -109,6 +111,18 @@ class NvmeHost:
                 if address not in self._pending_paths:
                     threading.Thread(target=self._connect_path, args=[address], daemon=True).start()
                 self._pending_paths[address] = path.copy()  # Its identity tells this request from earlier ones.
+
+    def list_degraded_subsystems(self) -> set[str]:
+        """Returns the NQNs of the arrays that this node uses with fewer than CONTROLLER_COUNT live paths."""
+        with self._lock:
+            nqns = {path["nqn"] for path in self._pending_paths.values()}
+        live_nqns = []
+        for path in map(NvmePath, Path("/sys/class/nvme").glob("nvme*")):
+            with contextlib.suppress(OSError):  # Each failed connection attempt adds and removes a path.
+                nqns.add(nqn := path.read_attribute("subsysnqn"))
+                if path.read_attribute("state") == "live":
+                    live_nqns.append(nqn)
+        return {nqn for nqn in nqns if nqn.startswith(SUBSYSTEM_NQN_PREFIX) and live_nqns.count(nqn) < CONTROLLER_COUNT}
 
     def remove_earlier_device(self, wwid: str, namespace_id: int, paths: list[dict[str, str]]) -> None:
         """Returns once the volume has no device from before the grant of `namespace_id`. Later grants have higher ids.

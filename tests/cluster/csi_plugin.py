@@ -34,6 +34,16 @@ def load_messages(program):
     return messages
 
 
+def import_plugin_module(name, monkeypatch, output_directory):
+    """Imports a module from the plugin's sources. Its messages are generated in output_directory."""
+    monkeypatch.syspath_prepend(REPOSITORY / "csi")
+    run_command("protoc", f"--proto_path={REPOSITORY}/csi", f"--python_out={output_directory}",
+                "vdarray_csi/messages.proto")
+    package = importlib.import_module("vdarray_csi")
+    monkeypatch.setattr(package, "__path__", [*package.__path__, str(output_directory / "vdarray_csi")])
+    return importlib.import_module(f"vdarray_csi.{name}")
+
+
 def get_endpoints(cluster):
     return ",".join(cluster.get_admin_url(name) for name in CONTROLLERS)
 

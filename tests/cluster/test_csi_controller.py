@@ -9,7 +9,8 @@ import grpc
 import pytest
 import yaml
 
-from csi_plugin import BLOCK, FILE_SYSTEM, SHARED_BLOCK, get_endpoints, run_controller_plugin, unpack_plugin
+from csi_plugin import (BLOCK, FILE_SYSTEM, SHARED_BLOCK, get_endpoints, import_plugin_module, run_controller_plugin,
+                        unpack_plugin)
 from harness import CONTROLLERS, DRIVES, GIB, MIB, run_command, wait_until
 from test_admin_api import create_certificate
 
@@ -370,6 +371,47 @@ def test_an_interrupted_clone_is_completed(plugin, shared_cluster):
     plugin.create_volume("partial", GIB, volume_content_source=source)
     assert shared_cluster.list_volumes()["partial"]["size_bytes"] == GIB
     assert shared_cluster.run_json("snapshot", "list", "template") == []
+
+
+def test_the_snapshot_of_an_abandoned_clone_is_deleted(plugin, shared_cluster, monkeypatch, tmp_path):
+    tasks = import_plugin_module("periodic_tasks", monkeypatch, tmp_path)
+    client = tasks.ArrayClient(get_endpoints(shared_cluster).split(","), shared_cluster.directory / "admin.token", None)
+    collector = tasks.CloneSnapshotCollector(client)
+    plugin.call_method("CreateSnapshot", name="kept", source_volume_id=plugin.create_volume("abandoned"))
+    for new_names, expected_names in [(["clone-1", "clone-2"], {"clone-1", "clone-2"}), (["clone-3"], {"clone-3"})]:
+        for name in new_names:
+            shared_cluster.run_cli("snapshot", "create", name, "abandoned", "--label=managed-by=csi",
+                                   "--label=csi/clone=target")
+        collector.delete_abandoned_snapshots()
+        snapshots = shared_cluster.run_json("snapshot", "list", "abandoned")
+        assert {snapshot["snapshot"] for snapshot in snapshots} == {"kept", *expected_names}
+
+
+@pytest.mark.xfail(strict=False, reason="only the label managed-by or a managed volume protects a host from --prune")
+def test_pruning_keeps_an_idle_node_that_was_added_by_hand(program, cluster):
+    cluster.run_cli("host", "add", "node", "--nqn", "nqn.2027-01.test:node")
+    with run_controller_plugin(program, cluster) as plugin:
+        volume_id = plugin.create_volume("data")
+        attach_volume(plugin, volume_id, make_node_id("node"))
+        detach_volume(plugin, volume_id, make_node_id("node"))
+    state_path = cluster.scratch_directory / "hosts.toml"
+    state_path.write_text('[[hosts]]\nname = "other"\nnqn = "nqn.2027-01.test:other"\n')
+    cluster.run_cli("apply", state_path, "--prune")
+    assert "node" in [host["name"] for host in cluster.run_json("host", "list")]
+
+
+@pytest.mark.xfail(strict=False, reason="the plugin's labels fill the catalog before the limit of 8,192 volumes")
+def test_the_largest_number_of_volumes_fits_with_the_labels_of_the_plugin(program, cluster):
+    parameters = {"csi.storage.k8s.io/pvc/name": "data-postgres-0", "csi.storage.k8s.io/pvc/namespace": "production"}
+    with run_controller_plugin(program, cluster) as plugin:
+        attach_volume(plugin, plugin.create_volume("first", parameters=parameters), make_node_id("worker-node-1"))
+    labels = ", ".join(f'"{key}" = "{value}"' for key, value in cluster.list_volumes()["first"]["labels"].items())
+    state_path = cluster.scratch_directory / "volumes.toml"
+    for start in range(1, 8192, 1024):
+        state_path.write_text("".join(f'[[volumes]]\nname = "pvc-{index:036}"\nsize = "1GiB"\nlabels = {{{labels}}}\n'
+                                      for index in range(start, min(start + 1024, 8192))))
+        cluster.run_cli("apply", state_path)
+    assert len(cluster.list_volumes()) == 8192
 
 
 def test_a_deletion_between_pages_skips_no_entry(plugin):

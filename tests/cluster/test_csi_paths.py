@@ -11,7 +11,8 @@ from unittest import mock
 
 import pytest
 
-from harness import REPOSITORY, run_command
+from csi_plugin import import_plugin_module
+from harness import REPOSITORY
 
 PATH = {"transport": "tcp", "traddr": "127.0.0.1", "trsvcid": "4420"}
 SECRET_OPTIONS = {"dhchap_secret": "first", "dhchap_ctrl_secret": "second"}
@@ -149,11 +150,25 @@ def test_a_reconnecting_path_is_replaced_only_after_the_revocation_of_the_monito
                               "hostnqn": "hostnqn", "hostid": "hostid"}
 
 
+def test_a_missing_path_is_connected_at_the_current_address_of_its_controller(node, monkeypatch, tmp_path):
+    nqn = "nqn.2027-01.dev.vdarray:array"
+    client, host = mock.Mock(), node.nvme.NvmeHost(node.config_directory)
+    command = f"nvme connect --traddr=127.0.0.2 --trsvcid=4420 --nqn={nqn}"
+    client.run_operation.return_value = [command]
+    monitor = import_plugin_module("periodic_tasks", monkeypatch, tmp_path).PathMonitor(client, host)
+    (tmp_path / "sys/class").mkdir()
+    (tmp_path / "sys/class/nvme").symlink_to(node.device_directory / "device")
+    node.add_path(0, "live", [1], subsysnqn=nqn)
+    node.add_path(2, "live", [], subsysnqn="nqn.2014-08.org.example:local-drive")
+    for state in ("live", "connecting", "live", "connecting", "connecting"):
+        client.run_operation.assert_not_called()
+        node.add_path(1, state, [1], subsysnqn=nqn)
+        monitor.connect_missing_paths()
+    assert node.wait_for_connection()["traddr"] == "127.0.0.2"
+
+
 def test_unstaging_ends_a_sync_that_a_reconnecting_path_blocks(node, monkeypatch, tmp_path):
-    run_command("protoc", f"--proto_path={REPOSITORY}/csi", f"--python_out={tmp_path}", "vdarray_csi/messages.proto")
-    package = importlib.import_module("vdarray_csi")
-    monkeypatch.setattr(package, "__path__", [*package.__path__, str(tmp_path / "vdarray_csi")])
-    node_service = importlib.import_module("vdarray_csi.node_service")
+    node_service = import_plugin_module("node_service", monkeypatch, tmp_path)
     monkeypatch.setattr(node_service, "device_mapper", mock.Mock())
     monkeypatch.setattr(node_service, "file_systems", mock.Mock(sync_mount=lambda path: node.wait_for_connection()))
     node.add_path(0, "connecting", [1])

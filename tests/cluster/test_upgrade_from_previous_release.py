@@ -75,3 +75,16 @@ def test_csi_plugin_detaches_a_deleted_volume_through_the_previous_release(make_
             detach_volume(plugin, volume_id, node_id)
     cluster.run_cli("volume", "undelete", "deleted")
     assert list_granted_hosts(cluster, "deleted") == []
+
+
+@pytest.mark.xfail(strict=False, reason="release 0.6 revokes by name, so it would also revoke the new volume")
+def test_csi_plugin_detaches_a_deleted_volume_whose_name_was_reused(make_cluster, tmp_path):
+    cluster = make_cluster(binary=PREVIOUS_BINARY).start(drive_count=7)
+    node_id = make_node_id("node")
+    with run_controller_plugin(unpack_plugin(tmp_path), cluster) as plugin:
+        deleted_id = plugin.create_volume("data")
+        attach_volume(plugin, deleted_id, node_id)
+        cluster.run_cli("volume", "delete", "data", "--force")
+        attach_volume(plugin, plugin.create_volume("data"), node_id)
+        detach_volume(plugin, deleted_id, node_id)
+    assert list_granted_hosts(cluster, "data") == ["node"]
