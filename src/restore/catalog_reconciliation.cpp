@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/grant_edits.h"
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "common/names.h"
@@ -54,13 +55,20 @@ void revive_kept_volumes(Catalog& catalog, HoldId id) {
     }
     std::set<std::string> names;
     std::vector<Volume*> duplicates;
-    for (const bool is_revived : {true, false}) {
+    std::set<VolumeId> revived_ids;
+    for (const bool is_revived : {false, true}) {
         for (auto& [volume_id, volume] : catalog.volumes) {
             if ((std::ranges::count(volume.pending_hold_ids, id) > 0) != is_revived) continue;
-            if (is_revived) volume.is_deleting = false;
+            if (is_revived) {
+                volume.is_deleting = false;
+                revived_ids.insert(volume_id);
+            }
             if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
         }
     }
+    // A deletion without a purge leaves the grants in place.
+    for (auto& [name, host] : catalog.hosts)
+        revoke_volumes(catalog, host, [&](VolumeId volume_id) { return revived_ids.contains(volume_id); });
     for (auto& [volume_id, volume] : catalog.volumes) volume.pending_hold_ids.clear();
     for (Volume* volume : duplicates) {
         const std::string name = volume->name;
@@ -145,6 +153,15 @@ void reconcile_encryption(RestorePoint& point) {
                                          "blocks written since then are unreadable",
                                          shard.root.shard, number));
     }
+}
+
+void replace_data_keys(RestorePoint& point, EncryptionState state, KeyList data_keys) {
+    EncryptionState& previous = point.catalog.encryption;
+    state.plaintext_stage = previous.plaintext_stage;
+    state.conversion_catalog_version = previous.conversion_catalog_version;
+    state.last_skipped_data_key = std::max(state.last_skipped_data_key, previous.last_skipped_data_key);
+    previous = std::move(state);
+    point.data_keys = std::move(data_keys);
 }
 
 Status load_data_keys(RestorePoint& point, const ArraySummary& array, const KeyList& keys) {

@@ -6,6 +6,7 @@
 #include "catalog/catalog_size.h"
 #include "encryption/data_keys.h"
 #include "encryption/key_file.h"
+#include "restore/catalog_reconciliation.h"
 
 namespace vdarray {
 namespace {
@@ -41,12 +42,7 @@ Status adopt_current_key(const Runtime& runtime, RestorePoint& point, const Cata
                           current.array_id, get_message(current_keys.status()));
     }
     if (std::ranges::mismatch(point.data_keys, *current_keys).in1 == point.data_keys.end()) {
-        EncryptionState adopted = current_state;
-        adopted.plaintext_stage = state.plaintext_stage;
-        adopted.conversion_catalog_version = state.conversion_catalog_version;
-        adopted.last_skipped_data_key = std::max(adopted.last_skipped_data_key, state.last_skipped_data_key);
-        state = std::move(adopted);
-        point.data_keys = *current_keys;
+        replace_data_keys(point, current_state, *current_keys);
         return {};
     }
     // `current` is of another restore, and lacks data keys of this restore point.

@@ -8,6 +8,7 @@
 #include "io/async.h"
 #include "log/restore_point_manifests.h"
 #include "restore/catalog_reconciliation.h"
+#include "restore/replacement_keys.h"
 #include "restore/shard_inspection.h"
 #include "restore/shard_root_reader.h"
 #include "restore/timeline_graph.h"
@@ -61,6 +62,22 @@ Task<Result<RestorePoint>> load_catalog(Runtime bucket, const Config& config, co
                                     array_id, fmt::join(selected.corrupt_keys, ", "));
     }
     co_return point;
+}
+
+// Searches the other arrays and buckets only if the catalogs at hand need a key that `file_keys` lack.
+Task<Status> find_data_keys(Runtime runtime, const ArraySummary& array, const SelectedState& selected,
+                            const KeyList& file_keys, RestorePoint& point) {
+    const EncryptionState original_state = point.catalog.encryption;
+    const Status status = load_data_keys(point, array, file_keys);
+    if (!absl::IsFailedPrecondition(status) || file_keys.empty()) co_return status;
+    const ArraySummary searched = co_await search_conflicting_arrays(runtime, array);
+    point.catalog.encryption = original_state;
+    if (load_data_keys(point, searched, file_keys).ok()) co_return Status();
+    // The keys that the source added after the restore point need not match.
+    point.catalog.encryption.active_data_key = original_state.active_data_key;
+    const Result<bool> is_loaded = co_await load_replacement_keys(runtime, searched, selected, file_keys, point);
+    CO_RETURN_IF_ERROR(is_loaded.status());
+    co_return *is_loaded ? Status() : status;
 }
 
 Task<Result<InspectedShard>> read_root_only(const InspectionContext& context, ShardId shard) {
@@ -195,7 +212,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
         Result<RestorePoint> point = co_await load_catalog(bucket, config, selected);
         CO_RETURN_IF_ERROR(point.status());
         point->bucket = array.bucket;
-        CO_RETURN_IF_ERROR(load_data_keys(*point, array, config.encryption.keys));
+        CO_RETURN_IF_ERROR(co_await find_data_keys(runtime, array, selected, config.encryption.keys, *point));
         SegmentDamage damage;
         // A replica and a hold have every strip under the array's own id.
         const bool needs_sources = !array.is_replica() && !point->catalog.restore.needed_source_ids.empty();

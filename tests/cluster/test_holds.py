@@ -243,10 +243,10 @@ def test_a_pending_hold_keeps_only_the_volumes_that_were_deleted_after_its_creat
 
     run_restore(replace_nodes(cluster), "--hold", hold_name)
     if hold_name == "first":
-        contents[f"{VOLUMES[0]}-{len(VOLUMES) + 1}"] = new_data
+        contents[f"{VOLUMES[0]}-1"] = contents[VOLUMES[0]]
     else:
-        contents[VOLUMES[0]] = new_data
         del contents[VOLUMES[1]]
+    contents[VOLUMES[0]] = new_data
     verify_volumes(cluster.start(), contents)
     assert cluster.list_volumes().keys() == contents.keys()
 

@@ -109,6 +109,6 @@ def test_a_hold_that_is_taken_again_has_its_purged_volumes_with_their_names_and_
     cluster.stop()
     wait_until_holds_are_active(cluster.start())
     run_restore(replace_nodes(cluster), "--hold", "nightly")
-    contents[f"{VOLUMES[1]}-1"] = contents.pop(VOLUMES[0])
-    contents |= {"clone": old_contents[VOLUMES[2]], f"{VOLUMES[1]}@old": old_contents[VOLUMES[1]]}
+    contents[f"{VOLUMES[1]}-2"], contents[VOLUMES[1]] = contents[VOLUMES[1]], contents.pop(VOLUMES[0])
+    contents |= {"clone": old_contents[VOLUMES[2]], f"{VOLUMES[1]}-2@old": old_contents[VOLUMES[1]]}
     verify_volumes(cluster.start(), contents)
