@@ -121,10 +121,15 @@ void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
 void check_kept_volumes(HealthAssessment& assessment, const Catalog& catalog) {
     const auto volume_count = std::ranges::count_if(
         catalog.volumes, [&](const auto& entry) { return catalog.is_kept_for_hold(entry.second); });
-    if (volume_count == 0) return;
-    assessment.add_problem(Health::kHealthy,
-                           fmt::format("{} deleted volume(s) keep their space for a pending hold", volume_count),
-                           "Wait until `vdarray array holds` shows no earlier hold as pending, or release it.");
+    const auto snapshot_count = std::ranges::count_if(catalog.snapshots.get_entries(), [&](const Snapshot& snapshot) {
+        return std::ranges::any_of(snapshot.pending_hold_ids, [&](HoldId id) { return catalog.is_hold_pending(id); });
+    });
+    for (const auto& [count, noun] : {std::pair(volume_count, "volume"), std::pair(snapshot_count, "snapshot")}) {
+        if (count == 0) continue;
+        assessment.add_problem(Health::kHealthy,
+                               fmt::format("{} deleted {}(s) keep their space for a pending hold", count, noun),
+                               "Wait until `vdarray array holds` shows no earlier hold as pending, or release it.");
+    }
 }
 
 void check_unlisted_holds(HealthAssessment& assessment, const Catalog& catalog) {

@@ -20,17 +20,23 @@ constexpr uint64_t kScannedBytesPerSecond = 20 * kGiB;
 constexpr Duration kReclamationTimeout = 30min;
 constexpr size_t kMaxEventNamesSize = 4 * kKiB;
 
-// Returns the verifying holds that keep a purged volume. Returns none while another purge is about to free space.
+// Returns the verifying holds that keep a purged volume or a deleted snapshot. Returns none while another purge is
+// about to free space.
 std::set<HoldId> list_holds_blocking_reclamation(const Catalog& catalog) {
     std::set<HoldId> ids;
     if (catalog.feature_version < kSecondFeatureVersion || !list_removable_volumes(catalog).empty()) return ids;
     for (const auto& [volume_id, volume] : catalog.volumes) {
-        for (const HoldId id : volume.pending_hold_ids) {
-            if (volume.is_deleting && catalog.is_hold_pending(id) && !catalog.holds.at(id).is_verification_cancelled)
-                ids.insert(id);
-        }
+        if (volume.is_deleting) ids.insert(volume.pending_hold_ids.begin(), volume.pending_hold_ids.end());
     }
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries())
+        ids.insert(snapshot.pending_hold_ids.begin(), snapshot.pending_hold_ids.end());
+    std::erase_if(
+        ids, [&](HoldId id) { return !catalog.is_hold_pending(id) || catalog.holds.at(id).is_verification_cancelled; });
     return ids;
+}
+
+bool needs_reclamation(const Catalog& catalog) {
+    return catalog.can_reclaim_space() || !list_holds_blocking_reclamation(catalog).empty();
 }
 
 class DeletionService {
@@ -113,7 +119,7 @@ public:
         // The sizes of volumes include the blocks that they share, so this doubles with each purge while writes wait.
         size_t min_purge_count = 1;
         while (true) {
-            while (!catalog_.get_snapshot()->can_reclaim_space()) co_await catalog_.get_changed().wait();
+            while (!needs_reclamation(*catalog_.get_snapshot())) co_await catalog_.get_changed().wait();
             co_await sleep_for(kPollInterval);
             co_await record_drive_capacity();
             const CatalogSnapshot catalog = catalog_.get_snapshot();
@@ -187,8 +193,8 @@ private:
         const std::set<HoldId> ids = list_holds_blocking_reclamation(*catalog_.get_snapshot());
         if (ids.empty()) co_return;
         spdlog::warn(
-            "the array is full and needs the space of a volume that a pending hold keeps; cancelling the hold's "
-            "verification");
+            "the array is full and needs the space of a volume or snapshot that a pending hold keeps; cancelling "
+            "the hold's verification");
         co_await try_update([ids](Catalog& updated) {
             for (const HoldId id : ids) {
                 if (updated.is_hold_pending(id)) updated.holds.at(id).is_verification_cancelled = true;
