@@ -119,6 +119,10 @@ void print_restored_array(const RestoredArray& array, const ArraySelection& sele
             "Keep the objects of array {:016x} until `vdarray status` says that the source is no longer needed.\n",
             fmt::join(restore.needed_source_ids, ", "));
     }
+    if (array.is_source_running && selection.max_time_ms) {
+        fmt::print("The source can delete that restore point once its replica.retention has passed since {}.\n",
+                   format_unix_time(*selection.max_time_ms));
+    }
     if (const std::set<std::string> names = list_fenced_nbd_hosts(array.catalog); !names.empty()) {
         fmt::print("Stop the earlier NBD clients of these hosts, and then run `vdarray host clear-sessions HOST`: {}\n",
                    fmt::join(names, ", "));

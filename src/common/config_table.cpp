@@ -98,7 +98,7 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "PEM certificate chain of the admin port. Empty: plain HTTP."),
         bind_text("admin.tls_key_file", config.admin.tls_key_file, "PEM private key of that certificate."),
         bind_flag("admin.allow_plaintext", config.admin.allow_plaintext,
-                  "Let `array create` make an array without admin TLS although its nodes are not all on loopback."),
+                  "Let `array create` or `array restore` do without admin TLS although not all nodes are on loopback."),
 
         bind_flag("hosts.allow_unauthenticated", config.hosts.allow_unauthenticated,
                   "Permit grants to hosts without a secret, as a local array does."),

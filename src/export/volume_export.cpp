@@ -66,15 +66,22 @@ private:
     }
 
     Task<Result<ArraySummary>> select_array(Runtime runtime) const {
-        const Instant deadline = runtime.executor.get_time() + config_.store.flush_age + kRestorePointTimeout;
+        const Instant start_time = runtime.executor.get_time();
         while (true) {
             Result<std::vector<ArraySummary>> copies = co_await select_one_array(runtime, options_.selection);
             CO_RETURN_IF_ERROR(copies.status());
+            Duration timeout = config_.store.flush_age + kRestorePointTimeout;
+            if (copies->front().is_replica()) {
+                timeout += config_.replica.interval;
+                // A replica has no copy of the catalog.
+                if (selects_newest_point(options_.selection) && !options_.selection.bucket.empty())
+                    copies->front() = co_await search_conflicting_arrays(runtime, copies->front());
+            }
             const SelectedState& selected = copies->front().selected;
             const Result<bool> is_outdated = is_name_outdated(selected);
             CO_RETURN_IF_ERROR(is_outdated.status());
             if (!*is_outdated) co_return std::move(copies->front());
-            if (runtime.executor.get_time() >= deadline) {
+            if (runtime.executor.get_time() >= start_time + timeout) {
                 co_return make_error(StatusCode::kFailedPrecondition,
                                      "{0} was created, replaced or removed after the newest restore point; repeat this "
                                      "command once the array has a later one, or add --before {1} for {0} as of then",

@@ -80,6 +80,12 @@ Task<Result<ArrayId>> check_bucket_and_create_array(Runtime runtime, const Confi
     co_return co_await create_array(runtime, config);
 }
 
+Task<Result<RestoredArray>> check_bucket_and_restore_array(Runtime runtime, const Config& config,
+                                                           RestoreOptions options) {
+    CO_RETURN_IF_ERROR(co_await check_bucket_for_new_array(runtime));
+    co_return co_await restore_array(runtime, config, std::move(options));
+}
+
 Task<Result<bool>> await_completion(Task<> task) {
     co_await std::move(task);
     co_return true;
@@ -137,8 +143,8 @@ Result<ArrayId> run_create_array(const Config& config) {
 }
 
 Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptions& options) {
-    return run_with_runtime<RestoredArray>(config,
-                                           [&](Runtime runtime) { return restore_array(runtime, config, options); });
+    return run_with_runtime<RestoredArray>(
+        config, [&](Runtime runtime) { return check_bucket_and_restore_array(runtime, config, options); });
 }
 
 Result<std::vector<RestorePoint>> run_inspect_bucket(const std::filesystem::path& config_path,

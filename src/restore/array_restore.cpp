@@ -6,6 +6,7 @@
 #include "catalog/grant_edits.h"
 #include "catalog/nbd_sessions.h"
 #include "common/mutation.h"
+#include "common/unix_time.h"
 #include "controller/control_plane/array_format.h"
 #include "restore/current_catalog.h"
 #include "rpc/channel.h"
@@ -22,6 +23,7 @@ constexpr Generation kRestoredGenerationGap = 1U << 16;
 
 constexpr Duration kDriveProbeTimeout = 2s;
 constexpr Duration kSourceStopTimeout = 15s;
+constexpr Duration kMinRemainingRetention = 12h;  // Three times the copy of the largest array.
 
 // Drives keep the array id of their first root, so an interrupted restore continues under that id and with its source.
 Status select_started_source(const Root& started_root, ArraySelection& selection) {
@@ -101,6 +103,24 @@ Status check_running_source(const ArraySummary& source, const RestoreOptions& op
                       "Run `vdarray array hold NAME` on it, and repeat this command with --hold NAME.\n"
                       "{}To continue regardless, add --accept-data-loss.",
                       source.array_id, describe_holds(source));
+}
+
+// A running array deletes a point of its replica replica.retention after its successor, not after the restore.
+Status check_point_expiry(const Config& config, const ArraySummary& source, const RestorePoint& point,
+                          const ArraySelection& selection, uint64_t now_ms) {
+    const auto is_successor = [&](const StoredState& state) { return state.time_ms > point.instant_ms; };
+    if (!source.is_replica() || std::ranges::none_of(source.states.valid, is_successor)) return {};
+    // The successor is later than both.
+    const uint64_t time_ms = std::max(point.instant_ms.value_or(0), selection.max_time_ms.value_or(0));
+    const Duration retention = config.replica.retention;
+    const uint64_t expiry_time_ms = time_ms + retention / 1ms;
+    if (expiry_time_ms >= now_ms + std::min(retention / 2, kMinRemainingRetention) / 1ms) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "array {:016x} is running, and with the replica.retention of this file it can delete that "
+                      "restore point from {}, before the new array has copied it.\nRaise replica.retention on its "
+                      "controllers and restart them one at a time, and set the same value in this file.\n"
+                      "To continue regardless, add --accept-data-loss.",
+                      source.array_id, format_unix_time(expiry_time_ms));
 }
 
 Status check_missing_data(const ArraySummary& source, const RestorePoint& point) {
@@ -200,7 +220,12 @@ void adopt_event_log(Catalog& catalog, const EventLog& newest) {
 
 Catalog make_catalog(const Config& config, const RestorePoint& point, const CurrentCatalog& current, bool is_drill) {
     const Catalog& source = point.catalog;
-    const std::set<ArrayId> source_ids = point.list_array_ids();
+    std::set<ArrayId> source_ids = point.list_array_ids();
+    // The source had not finished copying the audit records of its own sources.
+    if (const ArrayId event_source_id = current.source_event_log.source_id; event_source_id != 0) {
+        source_ids.insert(event_source_id);
+        source_ids.insert(source.restore.needed_source_ids.begin(), source.restore.needed_source_ids.end());
+    }
     Catalog catalog = source;
     catalog.version = std::max(catalog.version, current.catalog.version);  // The ids of new secrets follow from it.
     for (const InspectedShard& shard : point.shards)
@@ -296,6 +321,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     if (!options.accepts_data_loss) {
         CO_RETURN_IF_ERROR(check_missing_data(source, *point));
         CO_RETURN_IF_ERROR(check_omission(source, *point));
+        const uint64_t now_ms = runtime.executor.get_unix_time_ms();
+        if (is_source_running) CO_RETURN_IF_ERROR(check_point_expiry(config, source, *point, options.source, now_ms));
     }
     const Result<Lineage> lineage = make_lineage(*point, formatter);
     CO_RETURN_IF_ERROR(lineage.status());

@@ -286,8 +286,8 @@ def test_controllers_wait_for_the_repetition_of_a_failed_restore(make_cluster):
     cluster, _, contents = start_filled_cluster(make_cluster)
     cluster.run_cli("array", "hold", "old")
     write_volumes(cluster)
-    run_restore(replace_nodes(cluster))
-    cluster.set_bucket_denials([{"operations": ["PUT"]}])
+    array_id = run_restore(replace_nodes(cluster))["array_id"]
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/"}])  # The test of the bucket passes.
     get_restore_error(cluster, "--hold", "old")
     cluster.set_bucket_denials([])
     for name in CONTROLLERS:

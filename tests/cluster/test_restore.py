@@ -260,3 +260,9 @@ def test_nodes_of_the_old_array_that_return_harm_nothing(make_cluster):
     verify_volumes(cluster, contents)
     assert DRIVES[0] in get_problem_text(cluster.wait_for_health("degraded"))
     assert all(verify_bucket(cluster, "--array-id", array_id)["is_whole"] for array_id in [old_id, new_id])
+
+
+def test_array_is_not_restored_without_a_permission(cluster):
+    wait_until_restorable(cluster)
+    replace_nodes(cluster).set_bucket_denials([{"operations": ["DELETE"], "prefix": ""}])
+    assert "cannot hold an array: DELETE" in get_restore_error(cluster)

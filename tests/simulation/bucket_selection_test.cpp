@@ -1,6 +1,7 @@
 // A restore, a verification and an export select the same state among all buckets, or all refuse.
 #include "catalog/snapshot_edits.h"
 #include "catalog/volume_deletion.h"
+#include "format/bucket_beacon.h"
 #include "simulation/backup_fixture.h"
 
 namespace vdarray {
@@ -76,6 +77,30 @@ TEST_F(BucketSelectionTest, BeforeSelectsTheReplicasPointAndNeverAnOlderHold) {
     expect_sequence({}, 3);
     context.client.replica_object_store = nullptr;
     expect_refusal({.max_time_ms = time_ms}, "only a replica keeps earlier ones");
+}
+
+Task<> renew_beacon(SimulatedBucket& bucket, ArrayId array_id) {
+    for (BucketBeacon beacon{.history_id = 1};; ++beacon.serial_number) {
+        bucket.objects[get_beacon_key(array_id, 0)] = Buffer::copy_from(encode(beacon, /*format_version=*/3));
+        co_await sleep_for(500ms);
+    }
+}
+
+TEST_F(BucketSelectionTest, DrillRefusesAPointThatItsRunningSourceDeletesSoon) {
+    copy_to_replica();
+    const uint64_t time_ms = get_time_ms();
+    write_volume("v0");
+    copy_to_replica();
+    context.wait_for(1min);
+    // The beacons of the source keep changing after its drives have been replaced.
+    start_blank_drives();
+    TaskScope scope(context.client.executor);
+    scope.spawn(renew_beacon(bucket, array_id));
+    const RestoreOptions options{.source = {.max_time_ms = time_ms}, .is_drill = true};
+    config.replica.retention = 2min;
+    EXPECT_THAT(try_to_restore(options).status().ToString(), HasSubstr("Raise replica.retention"));
+    config.replica.retention = 1h;
+    EXPECT_TRUE(try_to_restore(options).value().is_source_running);
 }
 
 TEST_F(BucketSelectionTest, BeforeDoesNotSkipACorruptManifest) {
@@ -226,6 +251,28 @@ TEST_F(BucketSelectionTest, MissingDataOfARecoverableVolumeIsNamed) {
     EXPECT_THAT(try_to_restore().status().ToString(), HasSubstr("v0 (deleted)"));
 }
 
+TEST_F(BucketSelectionTest, HoldIsPartialIfARecoverableVolumeHasLostItsBlockMap) {
+    write_volume("v0");
+    replace_nodes();
+    delete_objects(get_strips_prefix(array_id));
+    ASSERT_EQ(try_to_restore({.accepts_data_loss = true}).status(), Status());
+    run_controllers();
+    update_catalog([&](Catalog& catalog) {
+        for (const char* name : {"v0", "blank"}) delete_volume(catalog, catalog.find_volume(name)->id, get_time_ms());
+        return Status();
+    });
+    create_hold();
+    EXPECT_EQ(array.get_catalog()->holds.begin()->second.state, HoldState::kPartial);
+}
+
+TEST_F(BucketSelectionTest, RestoreNeedsAdminTlsUnlessPlaintextIsAllowed) {
+    replace_nodes();
+    config.admin.allow_plaintext = false;
+    EXPECT_THAT(try_to_restore().status().ToString(), HasSubstr("admin.allow_plaintext"));
+    config.admin.allow_plaintext = true;
+    EXPECT_EQ(try_to_restore().status(), Status());
+}
+
 TEST_F(BucketSelectionTest, VolumeThatItsShardHasFreedCountsAsMissingData) {
     update_catalog([&](Catalog& catalog) {
         return request_snapshot(catalog, "origin", {catalog.find_volume("blank")->id}, get_time_ms());
@@ -326,6 +373,44 @@ TEST_F(ExportNameTest, ReusedSnapshotNameNeverGivesThePreviousSnapshot) {
     EXPECT_EQ(try_to_export({"blank@daily", {.max_time_ms = time_ms}}).value().size_bytes, kMiB);
     bucket.faults.denials.clear();
     EXPECT_EQ(try_to_export({"blank@daily"}).value().size_bytes, 2 * kMiB);
+}
+
+TEST_F(ExportNameTest, ReusedSnapshotNameNeverGivesThePreviousSnapshotOfTheReplica) {
+    create_snapshot();
+    copy_to_replica();
+    replace_volume(2 * kMiB);
+    create_snapshot();
+    const ExportOptions options{"blank@daily", {.bucket = "replica"}};
+    EXPECT_THAT(try_to_export(options).status().ToString(), HasSubstr("after the newest restore point"));
+    copy_to_replica();
+    EXPECT_EQ(try_to_export(options).value().size_bytes, 2 * kMiB);
+}
+
+TEST_F(ExportNameTest, VolumeThatOnlyAHoldKeepsHasNeitherGrantsNorTheNameOfAnExistingVolume) {
+    update_catalog([](Catalog& catalog) {
+        RETURN_IF_ERROR(add_host(catalog, "db", "", {"10.1.0.1"}));
+        catalog.hosts.at("db").secrets = {{1, {.data_key = catalog.encryption.data_key_count}}};
+        return set_grants(catalog, "db", {"blank"}, /*is_granted=*/true);
+    });
+    bucket.faults.denials.push_back(
+        {.operation = ObjectOperation::kPut, .prefix = get_array_prefix(array_id) + "holds/"});
+    create_hold();
+    const VolumeId deleted_id = replace_volume(2 * kMiB);
+    update_catalog([](Catalog& catalog) { return set_grants(catalog, "db", {"blank"}, /*is_granted=*/true); });
+    const VolumeId existing_id = array.get_catalog()->find_volume("blank")->id;
+    for (SimulatedController& controller : array.controllers) controller.crash(CrashMode::kKill);
+    bucket.faults.denials.clear();
+    run_controllers();  // The hold is taken again.
+    ASSERT_TRUE(context.wait_until([&] { return !array.get_catalog()->has_pending_hold(); }, 1min));
+    replace_nodes();
+
+    const std::string revived_name = fmt::format("blank-{}", deleted_id);
+    EXPECT_EQ(try_to_export({"blank", {.hold_name = "nightly"}}).value().size_bytes, 2 * kMiB);
+    const Catalog catalog = try_to_restore({{.hold_name = "nightly"}}).value().catalog;
+    EXPECT_EQ(catalog.volumes.at(existing_id).name, "blank");
+    EXPECT_EQ(catalog.volumes.at(deleted_id).name, revived_name);
+    EXPECT_THAT(catalog.hosts.at("db").granted_volumes, ElementsAre(existing_id));
+    run_controllers();
 }
 
 TEST_F(ExportNameTest, ExportRightAfterTheReuseOfASnapshotNameWaitsForThatSnapshot) {

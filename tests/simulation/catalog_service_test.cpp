@@ -191,6 +191,29 @@ TEST(DeletionServiceTest, FullArrayCancelsTheVerificationOfAHoldThatKeepsAPurged
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }
 
+TEST(DeletionServiceTest, FullArrayCancelsTheVerificationOfAHoldThatKeepsADeletedSnapshot) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 4 * kMiB, /*refill_rate=*/2 * kKiB);
+        const VolumeId id = create_volume(script, "ledger");
+        write_random_data(script, "ledger", 0, 12 * kMiB);
+        take_snapshot(script, "old", id);
+        ASSERT_TRUE(script.context.try_run_task(script.scenario.admin.request_hold("backup"), 5s));
+        update_catalog(script, [](Catalog& catalog) { return delete_snapshot(catalog, "old"); });
+        script.wait_for(20s);
+        ASSERT_EQ(read_catalog(script)->holds.begin()->second.state, HoldState::kPending);
+        const std::unique_ptr<BlockClient> client = connect_client(script, "ledger");
+        for (uint64_t offset = 0; offset < 12 * kMiB && try_write_random_data(script, *client, offset);
+             offset += kMaxRecordPayload)
+            script.wait_for(200ms);
+        script.wait_for(30s);
+        EXPECT_EQ(read_catalog(script)->holds.begin()->second.state, HoldState::kPartial);
+        EXPECT_TRUE(read_catalog(script)->snapshots.get_entries().empty());
+        write_random_data(script, "ledger", 0, kMiB);
+        set_data_capacity(script, 64 * kMiB);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
 TEST(DeletionServiceTest, DiscardPassesAWriteThatWaitsForAPurge) {
     const auto steps = [](Script& script) {
         set_data_capacity(script, 2 * kMiB);

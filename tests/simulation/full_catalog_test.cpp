@@ -69,6 +69,21 @@ TEST(FullCatalogTest, RegistrationsLeaveRoomForNbdSessions) {
     EXPECT_EQ(check_catalog_size(edited, encode_catalog(edited).size(), catalog), Status());
 }
 
+// A rollback and a restore assign namespace ids likewise.
+TEST(FullCatalogTest, ExpectedFailureUndeletionStaysWithinTheProvisioningLimit) {
+    Catalog catalog{.feature_version = kSecondFeatureVersion, .shard_count = 1};
+    catalog.volumes[1] = {.id = 1, .name = "data", .size_bytes = kMiB};
+    catalog.next_volume_id = 2;
+    for (int index = 0; index < 64; ++index) catalog.hosts[std::to_string(index)].granted_volumes = {1};
+    delete_volume(catalog, 1, /*time_ms=*/0);
+    std::string& padding = catalog.hosts["padding"].nqn;
+    padding.resize(kMiB);
+    padding.resize(kMiB + kMaxProvisionedCatalogSize - compute_provisioned_size(catalog));
+    ASSERT_EQ(check_provisioned_size(catalog), Status());
+    ASSERT_EQ(undelete_volume(catalog, "data", std::nullopt, "data"), Status());
+    EXPECT_FALSE(check_provisioned_size(catalog).ok());
+}
+
 TEST(FullCatalogTest, ScheduleReportsItsLimitUntilThereIsRoom) {
     const auto steps = [](Script& script) {
         fill_catalog(script, [](Catalog& catalog) {

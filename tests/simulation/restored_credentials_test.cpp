@@ -142,6 +142,34 @@ TEST_F(RestoredCredentialsTest, SecondRestoreKeepsTheRevocationsOfTheFirstAndThe
     }
 }
 
+TEST_F(RestoredCredentialsTest, CurrentKeyOfAReplacementOpensAHoldOfItsSource) {
+    restore_hold();
+    run_controllers();
+    const KeyId key_id = rotate_key();
+    config.encryption.keys = {config.encryption.keys.back()};
+    EXPECT_EQ(try_to_export({"blank", {first_id, "nightly"}}).status(), Status());
+    const KeyList data_keys = unwrap_data_keys(array.get_catalog()->encryption, config.encryption.keys).value();
+    const RestoredArray restored = restore_hold();
+    EXPECT_EQ(restored.catalog.encryption.key_id, key_id);
+    EXPECT_EQ(restored.source.data_keys, data_keys);
+}
+
+TEST_F(RestoredCredentialsTest, ReplacementWithAnotherDataKeyOfTheSameNumberDoesNotOpenItsSource) {
+    rotate_key();
+    context.wait_for(10s);
+    ASSERT_EQ(array.get_catalog()->encryption.active_data_key, 2);
+    write_volume("v0");
+    replace_nodes();
+    config.encryption.keys.pop_back();
+    ASSERT_EQ(try_to_restore({.source = {.hold_name = "nightly"}, .accepts_retired_key = true}).status(), Status());
+    run_controllers();
+    config.encryption.keys.push_back({9});  // The next key then differs from that of the first rotation.
+    rotate_key();
+    config.encryption.keys = {config.encryption.keys.back()};
+    EXPECT_THAT(try_to_export({"blank", {first_id}}).status().ToString(), HasSubstr("wrong key"));
+    EXPECT_EQ(try_to_export({"blank", {first_id, "nightly"}}).status(), Status());
+}
+
 TEST_F(RestoredCredentialsTest, SourceThatHasRunAfterItsReplacementNeedsAChoice) {
     context.wait_for(10s);
     const SimulatedBucket::Objects earlier_objects = bucket.objects;
@@ -168,6 +196,20 @@ TEST_F(RestoredCredentialsTest, AuditRecordsAfterTheRestorePointAreKept) {
     EXPECT_EQ(log.archived_batch_count, batch_count);
     EXPECT_EQ(log.source_id, first_id);
     EXPECT_THAT(log.unsealed_events, testing::Contains(testing::Field(&ArrayEvent::description, "purge")));
+}
+
+TEST_F(RestoredCredentialsTest, ArrayWithAuditRecordsThatTheSourceHasNotCopiedIsStillNeeded) {
+    update_catalog([](Catalog& catalog) {
+        catalog.event_log.archived_batch_count += 3;
+        return Status();
+    });
+    restore_hold();
+    bucket.faults.denials.push_back(
+        {.operation = ObjectOperation::kGet, .prefix = get_array_prefix(first_id) + "events/"});
+    run_controllers();
+    context.wait_for(1min);
+    replace_nodes();
+    EXPECT_THAT(try_to_restore({{array_id}}).value().catalog.restore.needed_source_ids, testing::Contains(first_id));
 }
 
 TEST_F(RestoredCredentialsTest, SurvivingNbdClientCannotReconnectToAReplacement) {

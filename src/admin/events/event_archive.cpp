@@ -83,10 +83,16 @@ Task<Status> EventArchive::copy_source_batch(CatalogSnapshot catalog, uint64_t b
 Task<Result<Buffer>> EventArchive::read_object(CatalogSnapshot catalog, uint64_t batch_number) {
     Result<Buffer> object =
         co_await runtime_.object_store.get_object(get_batch_key(catalog->array_id, batch_number), std::nullopt);
-    const ArrayId source_id = catalog->event_log.source_id;
-    for (ObjectStore* store : get_object_stores(runtime_)) {
-        if (source_id == 0 || !absl::IsNotFound(object.status())) break;
-        object = co_await store->get_object(get_batch_key(source_id, batch_number), std::nullopt);
+    if (catalog->event_log.source_id == 0) co_return object;
+    // The source can have been lost before it had copied the batches of its own sources.
+    std::vector<ArrayId> source_ids = catalog->restore.needed_source_ids;
+    std::erase(source_ids, catalog->event_log.source_id);
+    source_ids.insert(source_ids.begin(), catalog->event_log.source_id);
+    for (const ArrayId source_id : source_ids) {
+        for (ObjectStore* store : get_object_stores(runtime_)) {
+            if (!absl::IsNotFound(object.status())) co_return object;
+            object = co_await store->get_object(get_batch_key(source_id, batch_number), std::nullopt);
+        }
     }
     co_return object;
 }

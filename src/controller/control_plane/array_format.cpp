@@ -56,15 +56,16 @@ Status check_drive_releases(DriveGroup& drive_group, FeatureVersion version) {
     return {};
 }
 
-Status check_plaintext_is_allowed(const Config& config) {
-    if (is_local_array(config)) return {};
-    if (config.encryption.keys.empty() && !config.encryption.allow_plaintext) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "no array was created, because it would store volume data in plaintext; set "
-                          "encryption.key_file to a file with the output of `openssl rand -hex 32`, or set "
-                          "encryption.allow_plaintext = true");
-    }
-    if (!config.admin.tls_certificate_file.empty() || config.admin.allow_plaintext) return {};
+Status check_plaintext_data_is_allowed(const Config& config) {
+    if (is_local_array(config) || !config.encryption.keys.empty() || config.encryption.allow_plaintext) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "no array was created, because it would store volume data in plaintext; set "
+                      "encryption.key_file to a file with the output of `openssl rand -hex 32`, or set "
+                      "encryption.allow_plaintext = true");
+}
+
+Status check_admin_tls(const Config& config) {
+    if (is_local_array(config) || !config.admin.tls_certificate_file.empty() || config.admin.allow_plaintext) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "no array was created, because it would accept admin tokens over plain HTTP; set "
                       "admin.tls_certificate_file and admin.tls_key_file on every node and restart the drives, or set "
@@ -189,6 +190,7 @@ Task<Status> ArrayFormatter::retire_catalog(Epoch epoch) {
 // The catalog goes last, because controllers start as soon as it exists. The objects directly precede it, when the
 // drives already have the array id, so that a repeated attempt leaves no object of another id.
 Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<ShardId, Root> roots) {
+    CO_RETURN_IF_ERROR(check_admin_tls(config_));
     for (const auto& drive_group : drive_groups_)
         CO_RETURN_IF_ERROR(check_drive_releases(*drive_group, catalog.feature_version));
     const bool is_restore = epoch != kCreationEpoch;
@@ -253,7 +255,7 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     if (started_root->epoch > kCreationEpoch) {
         co_return make_error(StatusCode::kAlreadyExists, "the drives hold the restored array {:016x}", started_id);
     }
-    CO_RETURN_IF_ERROR(check_plaintext_is_allowed(config));
+    CO_RETURN_IF_ERROR(check_plaintext_data_is_allowed(config));
     Catalog catalog{.array_id = started_id != 0 ? started_id : runtime.random.generate_id(),
                     .version = 1,
                     .feature_version = runtime.release->max_feature_version,

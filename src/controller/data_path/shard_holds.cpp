@@ -1,6 +1,7 @@
 #include "controller/data_path/shard_holds.h"
 
 #include "catalog/lost_map.h"
+#include "catalog/volume_edits.h"
 #include "common/mutation.h"
 #include "io/object_listing.h"
 #include "io/retry.h"
@@ -68,9 +69,10 @@ ShardHolds::ShardHolds(const Options& options)
 void ShardHolds::apply_catalog(const Catalog& catalog) {
     version_tree_ = catalog.version_tree;
     can_drives_verify_objects_ = catalog.feature_version >= kSecondFeatureVersion;
-    has_volume_with_lost_map_ = std::ranges::any_of(catalog.volumes, [&](const auto& entry) {
-        const Volume& volume = entry.second;
-        return volume.shard == address_.shard && (!volume.is_deleting || catalog.is_kept_for_hold(volume)) &&
+    has_volume_with_lost_map_ = std::ranges::any_of(list_volume_entries(catalog), [&](const Volume* entry) {
+        const Volume& volume = *entry;
+        return volume.shard == address_.shard && !volume.is_snapshot() &&
+               (!volume.is_deleting || catalog.is_kept_for_hold(volume)) &&
                has_lost_map(*version_tree_, volume, address_.lineage.lost_map_volume_limit);
     });
     const auto is_released = [&](const auto& entry) { return !catalog.holds.contains(entry.first); };

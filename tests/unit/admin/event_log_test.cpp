@@ -252,6 +252,20 @@ TEST_F(EventLogTest, SearchForAPeriodSkipsOlderBatches) {
     EXPECT_TRUE(result.errors.empty());
 }
 
+TEST_F(EventLogTest, RestoredArrayCopiesTheBatchesThatItsSourceHadNotCopied) {
+    record_large_changes(20);
+    auto restored = std::make_shared<Catalog>(*catalog);
+    restored->restore.needed_source_ids = {std::exchange(restored->array_id, 3)};
+    restored->event_log.source_id = 2;
+    catalog = restored;
+    restart_controller();
+    record_large_changes(10);
+    ASSERT_EQ(catalog->event_log.source_id, 0);
+    std::erase_if(simulation.get_bucket().objects,
+                  [](const auto& entry) { return entry.first.starts_with(get_array_prefix(1)); });
+    EXPECT_EQ(search_log().events.size(), 30);
+}
+
 TEST_F(EventLogTest, RestoredArrayCopiesTheBatchesOfItsSource) {
     record_large_changes(20);
     auto restored = std::make_shared<Catalog>(*catalog);
