@@ -6,7 +6,6 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kCollectionTime = 15s;
-constexpr size_t kControlThread = 0;
 
 void write_and_collect(Script& script, ShardId shard) {
     script.write(script.connect(0, shard));
@@ -18,14 +17,6 @@ void wait_for_next_restore_point(Script& script) {
     script.scenario.expect_within("progress", kProgressTimeout, [&] {
         return list_restore_points(script.scenario).back() == keys.back() ? "no restore point is published" : "";
     });
-}
-
-// The workers of that controller continue, so its shards order each marker milliseconds after the leader's.
-Task<> pause_control_thread_repeatedly(Script& script) {
-    while (true) {
-        script.injector.heal_after(script.injector.pause_controller_thread(1, kControlThread), 5ms);
-        co_await sleep_for(5ms + script.context.random.generate_duration(10us, 400us));
-    }
 }
 
 void collect_garbage_of_shard_1(Script& script, bool has_takeover) {
@@ -70,10 +61,13 @@ std::vector<RestorePointKey> list_restore_points(Scenario& scenario) {
 void restore_dependent_writes_after_late_markers(Script& script) {
     TaskScope tasks(script.context.client.executor);
     tasks.spawn(run_dependent_writes(script.scenario));
-    tasks.spawn(pause_control_thread_repeatedly(script));
+    // Shard 1 orders each marker 5 ms after shard 0. The writes do not use that link.
+    const auto& controllers = script.context.config.controllers;
+    NetworkFabric& network = script.context.network;
+    network.set_extra_delay(controllers[0].host, controllers[1].host, 5ms);
     for (int count = 0; count < 2; ++count) wait_for_next_restore_point(script);
     tasks.cancel_all();
-    script.injector.heal_all();
+    network.set_extra_delay(controllers[0].host, controllers[1].host, 0ms);
     expect_restore(script.scenario, /*is_flushed=*/false);
 }
 

@@ -1,5 +1,8 @@
 #include "controller/control_plane/snapshot_name_reuse.h"
 
+#include <algorithm>
+#include <set>
+
 #include "catalog/volume_edits.h"
 
 namespace vdarray {
