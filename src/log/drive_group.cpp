@@ -164,6 +164,16 @@ SlotMask DriveGroup::get_slots_of_array(ArrayId array_id) const {
     return slots & responding_slots_;
 }
 
+SlotMask DriveGroup::get_obsolete_slots(const Config& config) const {
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if (get_channel(slot) == nullptr || first_drive_ + slot >= config.drives.size() ||
+            links_[slot]->client->get_server_name() != config.drives[first_drive_ + slot].name)
+            slots |= get_slot_bit(slot);
+    }
+    return slots;
+}
+
 const DriveHeartbeat::Reply& DriveGroup::get_report(size_t slot) const { return links_[slot]->report; }
 
 uint64_t DriveGroup::get_connection_number(size_t slot) const { return links_[slot]->connection_number; }

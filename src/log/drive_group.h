@@ -55,6 +55,8 @@ public:
     SlotMask get_live_members(const std::array<Member, kDriveGroupSize>& members) const;
     // The responding slots whose drive is blank or belongs to `array_id`.
     SlotMask get_slots_of_array(ArrayId array_id) const;
+    // The slots whose connection is closed, or is to a node that `config` no longer lists there.
+    SlotMask get_obsolete_slots(const Config& config) const;
     // The last one received, or a default value.
     const DriveHeartbeat::Reply& get_report(size_t slot) const;
     // Changes with each connection.

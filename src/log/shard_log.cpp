@@ -321,8 +321,11 @@ SlotMask ShardLog::get_evicted_slots() const {
 }
 
 SlotMask ShardLog::get_candidate_slots() const {
-    return drives_.get_slots_of_array(get_root().array_id) & ~drives_.get_live_members(get_root().members) &
-           ~get_evicted_slots();
+    const SlotMask slots = drives_.get_slots_of_array(get_root().array_id) &
+                           ~drives_.get_live_members(get_root().members) & ~get_evicted_slots();
+    if (slots == 0) return slots;
+    // An eviction ends for all threads at once, and each of them closes its link to the evicted drive only later.
+    return slots & ~drives_.get_obsolete_slots(*runtime_.directory->get_config());
 }
 
 // Consecutive roots differ in one slot. After a flush, that slot is vacant in one of them. A slot whose drive fails

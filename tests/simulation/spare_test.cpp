@@ -56,6 +56,28 @@ void wait_until_assigned(Script& script, size_t index, const std::string& name) 
     EXPECT_TRUE(script.context.wait_until([&] { return script.scenario.array.drives[index].get_host() == name; }, 10s));
 }
 
+// The worker handles a heartbeat reply of the evicted drive after the assignment, and before it learns of the address.
+TEST(SpareTest, EvictedDriveIsNotReadmittedWhenItsSlotIsAssigned) {
+    const auto steps = [](Script& script) {
+        RunContext& context = script.context;
+        SimulatedArray& array = script.scenario.array;
+        context.network.set_extra_delay(array.drives[0].get_host(), "controller-0", 150ms);
+        array.drives[0].directory.error = absl::InternalError("injected local disk error");
+        script.write(script.connect(0));  // Its flush reveals the error.
+        ASSERT_TRUE(context.wait_until([&] { return !array.get_catalog()->topology.evicted_drives.empty(); }, 30s));
+        context.simulation.get_bucket().latency = {.minimum = 100ms, .maximum = 100ms};
+        script.wait_for(300ms);  // The leader has seen the vacancy, and tests the spare's bucket access.
+        ASSERT_FALSE(array.get_catalog()->topology.evicted_drives.empty());
+        const Script::FaultId pause = script.injector.pause_controller_thread(0, 1);
+        wait_until_assigned(script, 0, "spare-00");
+        script.injector.crash_drive(0, CrashMode::kPowerLoss);
+        script.injector.heal(pause);
+        script.wait_for(200ms);
+        script.cut_power({{1, LogDamage::kBlank}, {2, LogDamage::kBlank}});
+    };
+    EXPECT_EQ(run_seed(1, make_spare_options({.steps = steps, .flush_age = 100ms}, 1)).violation, std::nullopt);
+}
+
 TEST(SpareTest, OutlivesEveryOriginalDrive) {
     const auto steps = [](Script& script) {
         for (size_t index = 0; index < 2 * kDriveGroupSize; index += 2) {
