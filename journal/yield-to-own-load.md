@@ -12,3 +12,10 @@
 **Cost.** A controller whose link has loss or delay, and still delivers 25 Mbit/s, yields only after its replay. One atomic addition per 768 KiB of replay.
 
 **Tests.** `SlowLinkTest.ReplayThatSaturatesTheLinkFinishesWithoutAYield`, at 100 and 200 Mbit/s, and `ControlThreadThatItsOwnWorkDelaysCausesNoTakeover`.
+
+## The flush after the replay
+
+A later tester saw the replay finish, and the flush of its records then cause the yield: with 8 MiB strips, unflushed bytes do not fall for seconds.
+That flush sends the same bytes back with parity, so lateness is now excused for twice the time of the replay, up to 30 s, while over 6 MiB are unflushed.
+A controller that becomes slow just after a replay yields that much later.
+Test: `SlowLinkTest.FlushOfReplayedRecordsThatSaturatesTheLinkFinishesWithoutAYield`.

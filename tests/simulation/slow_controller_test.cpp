@@ -127,6 +127,42 @@ TEST(SlowLinkTest, ReplayThatSaturatesTheLinkFinishesWithoutAYield) {
     }
 }
 
+TEST(SlowLinkTest, FlushOfReplayedRecordsThatSaturatesTheLinkFinishesWithoutAYield) {
+    constexpr uint64_t kBacklogSize = 48 * kMiB;
+    const auto steps = [&](Script& script) {
+        const auto get_status = [&] { return script.scenario.get_status(1).value(); };
+        RecordedConnection* connection = script.connect(0);
+        script.set_bucket_reachable(false);
+        const uint64_t volume_size = connection->get_volume().size_bytes;
+        for (uint64_t size = kMaxRecordPayload; size <= kBacklogSize; size += kMaxRecordPayload) {
+            const auto reply = connection->submit({BlockOperation::kWrite, volume_size - size, kMaxRecordPayload});
+            ASSERT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, 1s));
+        }
+        script.context.network.options.window_size = 192 * kKiB;  // With 7 drives, the queue is about 100 ms long.
+        for (const char* host : {"controller-0", "controller-1"})
+            script.context.network.set_interface_faults(host, {.bandwidth = 12'500'000});
+        script.injector.heal_after(script.crash_controller(0), 1s);
+        script.set_bucket_reachable(true);
+        script.wait_for(2s);
+        const Epoch view = get_status().catalog_shard.epoch;
+        script.wait_for(15s);
+        EXPECT_EQ(get_status().catalog_shard.epoch, view);
+        EXPECT_EQ(get_status().shards.at(0).usage.unflushed_bytes, 0);
+        for (const char* host : {"controller-0", "controller-1"}) script.context.network.set_interface_faults(host, {});
+    };
+    RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .log_size = 64 * kMiB});
+    options.edit_tunables = [edit = options.edit_tunables](Tunables& tunables) {
+        edit(tunables);
+        tunables.workload.active_size = kBacklogSize;
+        tunables.workload.is_compressible = false;
+        tunables.config.drive.data_capacity = 4 * kBacklogSize;
+        tunables.config.controller.write_buffer_size = 2 * kGiB;
+        tunables.config.store.strip_size = 8 * kMiB;
+        make_flush_wait_for_bucket(tunables);
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
 TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
     const auto steps = [](Script& script) {
         const auto inject_pauses = [&] {

@@ -20,6 +20,9 @@ constexpr double kBusyCpuShare = 0.3;
 constexpr uint64_t kMinBacklogDecrease = 24 * kMiB;  // Over all samples.
 // Over all samples. A link of 100 Mbit/s exceeds it beside the clients' traffic, and one of 20 Mbit/s cannot.
 constexpr uint64_t kMinLogReadBytes = 6 * kMiB;
+// A flush sends the replayed bytes back with up to 40% of parity.
+constexpr int kFlushToReplayTimeRatio = 2;
+constexpr Duration kMaxFlushAllowance = 30s;
 constexpr uint8_t kSuspectPeerPercentage = 25;  // Early enough for a test to end before the peer yields.
 
 // The test needs about 100 Mbit/s in each direction, and a quarter of a CPU.
@@ -110,6 +113,14 @@ bool SpeedMonitor::is_reading_logs() const {
     return samples_.back().log_read_bytes > samples_.front().log_read_bytes + kMinLogReadBytes;
 }
 
+// That flush saturates the same link, and shows no progress before a whole segment is written.
+void SpeedMonitor::update_flush_allowance() {
+    const Duration interval = timing_.heartbeat_interval;
+    flush_allowance_ += is_reading_logs() ? kFlushToReplayTimeRatio * interval : -interval;
+    const bool has_backlog = samples_.back().unflushed_bytes > kMinLogReadBytes;
+    flush_allowance_ = has_backlog ? std::clamp<Duration>(flush_allowance_, 0ns, kMaxFlushAllowance) : 0ns;
+}
+
 uint64_t SpeedMonitor::sum_log_read_bytes() const {
     uint64_t size = 0;
     for (const BackgroundThread& thread : options_.context.background_threads)
@@ -146,7 +157,9 @@ size_t SpeedMonitor::limit_sample_count(size_t interval_count) {
 void SpeedMonitor::add_sample(Sample sample) {
     samples_.pop_front();
     samples_.push_back(std::move(sample));
-    if (is_backlog_shrinking() || is_reading_logs()) std::ranges::for_each(samples_, &Sample::clear_lateness);
+    update_flush_allowance();
+    if (is_backlog_shrinking() || is_reading_logs() || flush_allowance_ > 0ns)
+        std::ranges::for_each(samples_, &Sample::clear_lateness);
     const std::set<size_t> ignored_drives = find_worst_drives();
     const auto is_late = [&](const Sample& entry) {
         return entry.is_thread_late || entry.is_worker_late ||

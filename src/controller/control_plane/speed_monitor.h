@@ -52,6 +52,7 @@ private:
     bool has_high_load() const;
     bool is_backlog_shrinking() const;
     bool is_reading_logs() const;
+    void update_flush_allowance();
     uint64_t sum_log_read_bytes() const;
     size_t limit_sample_count(size_t interval_count);
     void add_sample(Sample sample);
@@ -70,7 +71,8 @@ private:
     Instant worker_deadline_ = Instant::max();  // For the answers to the last request for a sample.
     std::vector<Duration> worker_cpu_times_;
     Instant cpu_sample_time_;
-    Duration own_cpu_time_{};  // Of the control thread, at the end of the last sample.
+    Duration own_cpu_time_{};     // Of the control thread, at the end of the last sample.
+    Duration flush_allowance_{};  // The remaining time for the flush of replayed records.
     Instant busy_expiry_time_ = Instant::min();
     Instant pause_expiry_time_ = Instant::min();
     int load_test_failure_count_ = kMaxLoadTestFailureCount;
