@@ -7,4 +7,5 @@
 - **Rejected.** A longer timeout alone waits for TCP's retransmission after 1 s, which delays each recovery from a silent partition.
 - **Cost.** Two sockets instead of one for each link to a silent node.
 - **Test.** `ChannelTest.ConnectsOverALinkWithARoundTripOf600Milliseconds`.
-- **Open.** A refill can still saturate its drive's link until heartbeats time out. Its pacer sees only the latency of the log device.
+- **Open.** A refill can still saturate its drive's link until heartbeats time out. Its pacer sees only the latency of the log device
+  (`Refill.ExpectedFailureSlowDownloadsLowerTheConcurrency`).

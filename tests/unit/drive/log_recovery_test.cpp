@@ -2,6 +2,8 @@
 #include "common/checksum.h"
 #include "drive/fragment_index.h"
 #include "drive/log_ring.h"
+#include "format/upgrade_messages.h"
+#include "log/stale_log_check.h"
 #include "log_fixture.h"
 #include "support/test_data.h"
 
@@ -57,6 +59,21 @@ protected:
         const uint64_t write_count = device.get_write_count();
         simulation.run_for(2s);
         return device.get_write_count() - write_count;
+    }
+    bool is_reversion_detected_after_appends(FeatureVersion feature_version) {
+        commit_root(make_root(0, kFirstEpoch, 1));
+        call(ExchangeFeatureVersion{kTestArrayId, feature_version});
+        const SimulatedDevice::Contents old_contents = device.contents;
+        append_separately(1, 2);
+        const DriveHeartbeat::Reply before = send_heartbeat();
+        device.contents = old_contents;
+        EXPECT_TRUE(restart_drive());
+        append_separately(3, 5);
+        const DriveHeartbeat::Reply after = send_heartbeat();
+        EXPECT_EQ(after.member.log_id, before.member.log_id);
+        const ExchangeLogProgress::Reply evidence{.former_watermarks = {{before.member, before.log_durable_position}}};
+        return is_device_reverted(before.member, {after.member, after.log_durable_position},
+                                  call(ExchangeLogProgress{kTestArrayId}).body.history, evidence);
     }
     void expect_reformat_at_restart() {
         const uint64_t log_id = send_heartbeat().member.log_id;
@@ -173,6 +190,14 @@ TEST_F(LogRecoveryTest, LossOfOneShardsMetadataKeepsTheFragmentsButNoFormerLogId
     EXPECT_NE(send_heartbeat().member.log_id, log_id);
     EXPECT_THAT(send_fence(kFirstEpoch).former_log_ids, IsEmpty());
     EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2));
+}
+
+TEST_F(LogRecoveryTest, HistoryShowsAReversionAfterAppends) {
+    EXPECT_TRUE(is_reversion_detected_after_appends(kSecondFeatureVersion));
+}
+
+TEST_F(LogRecoveryTest, ExpectedFailureHistoryShowsAReversionBeforeTheFinalization) {
+    EXPECT_FALSE(is_reversion_detected_after_appends(kFirstFeatureVersion));
 }
 
 TEST(SuperblockTest, LargestValueFitsInOneBlock) {

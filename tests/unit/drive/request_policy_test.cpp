@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "format/object_keys.h"
 #include "io/retry.h"
 #include "io/throttling.h"
 #include "support/simulation.h"
@@ -61,6 +62,20 @@ TEST_F(HedgingTest, RepeatsFewRequestsInAnOutage) {
     EXPECT_LE(get_hedge_count() - initial_count, 8);
     simulation.run_for(30s);
     EXPECT_LE(get_hedge_count() - initial_count, 8 + 2 * 10);  // Two at a time, for each second of the latency.
+}
+
+// See journal/catch-up-on-a-limited-bucket.md. The correct count is 0.
+TEST_F(HedgingTest, ExpectedFailureUploadsThatWaitForBandwidthAreNotRepeated) {
+    const double initial_count = get_hedge_count();
+    simulation.get_bucket().strip_upload_bandwidth = 5 * kBlockSize;
+    std::vector<Future<Status>> uploads;
+    uploads.reserve(100);
+    for (uint64_t number = 0; number < 100; ++number) {
+        const StripKey strip_key{.array_id = 1, .segment = {Epoch{1}, number}};
+        uploads.push_back(store.put_object(format_object_key(strip_key), data));
+    }
+    EXPECT_TRUE(wait_for_result(uploads.back(), 30s));
+    EXPECT_GT(get_hedge_count() - initial_count, 8);  // More than the hedges of slow requests.
 }
 
 // Serves `allowed_rate` requests per second with a burst of a quarter of that, and throttles a share of those too.

@@ -487,5 +487,22 @@ TEST_F(Refill, FullSizeDriveSurvivesARestartAndASecondFailureInBoundedMemory) {
     expect_readable(0, 20);
 }
 
+// A link that takes 500 ms for each 16 KiB strip is saturated, and delays the heartbeats of the drive.
+TEST_F(Refill, ExpectedFailureSlowDownloadsLowerTheConcurrency) {
+    write_segments(0, 300);
+    size_t download_count = 0;
+    bucket.on_request = [&](std::string_view method, const std::string& /*key*/) {
+        download_count += method == "GET";
+        const Duration latency = method == "GET" ? 500ms : 1ms;
+        bucket.latency = {.minimum = latency, .maximum = latency};
+    };
+    restart_wiped(0);
+    simulation.run_for(1s);
+    download_count = 0;
+    simulation.run_for(500ms);
+    EXPECT_GE(download_count, 60);
+    bucket.on_request = {};
+}
+
 }  // namespace
 }  // namespace vdarray
