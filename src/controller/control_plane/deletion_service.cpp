@@ -99,9 +99,11 @@ public:
                 co_await catalog_.get_changed().wait();
                 continue;
             }
+            snapshot_report_time_ = Instant::max();
             co_await catalog_.wait_until_copied();
             if (!co_await try_update([members](Catalog& catalog) { remove_snapshot_members(catalog, members); }))
                 co_await sleep_for(kPollInterval);
+            snapshot_report_time_ = executor_.get_time() + kMinReportDelay;
         }
     }
 
@@ -118,7 +120,9 @@ public:
     Task<> run_reclamation() {
         // The sizes of volumes include the blocks that they share, so this doubles with each purge while writes wait.
         size_t min_purge_count = 1;
-        while (true) {
+        for (bool has_just_waited = false;;) {
+            // A stream of snapshot deletions must not postpone a purge that writes wait for.
+            const bool has_waited_for_snapshots = std::exchange(has_just_waited, false);
             while (!needs_reclamation(*catalog_.get_snapshot())) co_await catalog_.get_changed().wait();
             co_await sleep_for(kPollInterval);
             co_await record_drive_capacity();
@@ -134,6 +138,11 @@ public:
                     *catalog, needed_bytes, min_purge_count, std::bind_front(&DeletionService::get_used_bytes, this),
                     executor_.get_unix_time_ms());
                 if (!ids.empty()) {
+                    if (has_unreported_snapshot_deletions() && !(has_waited_for_snapshots && is_pool_full(pool))) {
+                        co_await wait_until_snapshot_deletions_are_reported();
+                        has_just_waited = true;
+                        continue;
+                    }
                     if (!co_await try_purge_early(*catalog, ids)) continue;
                     min_purge_count =
                         is_pool_full(pool) ? std::min(2 * min_purge_count, kMaxRecoverableVolumeCount) : 1;
@@ -169,6 +178,21 @@ private:
         co_await drop_families(std::move(drop.families));
         dropped_ids_.merge(drop.ids);
         volumes_dropped_.notify_all();
+    }
+
+    // The owners count a deleted snapshot as released only after it has left the catalog.
+    bool has_unreported_snapshot_deletions() const {
+        return executor_.get_time() < snapshot_report_time_ ||
+               !list_deleted_snapshot_members(*catalog_.get_snapshot()).empty();
+    }
+
+    // Does not wait for the snapshots that are deleted meanwhile.
+    Task<> wait_until_snapshot_deletions_are_reported() {
+        const std::set<VolumeDataset> members = list_deleted_snapshot_members(*catalog_.get_snapshot());
+        const auto is_awaited = [&members](VolumeDataset member) { return members.contains(member); };
+        while (std::ranges::any_of(list_deleted_snapshot_members(*catalog_.get_snapshot()), is_awaited))
+            co_await catalog_.get_changed().wait();
+        co_await sleep_for(kMinReportDelay);
     }
 
     // An owner that is loading its map reports released bytes, and no unmerged ones.
@@ -271,7 +295,8 @@ private:
     const DriveWatcher& drives_;
     std::set<VolumeId> dropped_ids_;  // Their shards are done, and the catalog still has them.
     Condition volumes_dropped_;
-    Instant last_change_time_;  // Of the last early purge or removal. An earlier leader can have just made one.
+    Instant last_change_time_;      // Of the last early purge or removal. An earlier leader can have just made one.
+    Instant snapshot_report_time_;  // From then on, the owners' reports include the removed snapshots.
     Duration report_delay_ = kMinReportDelay;
 };
 
