@@ -11,9 +11,11 @@ RestorePointAuditor::RestorePointAuditor(Options options)
 
 // With the default store.flush_age, no restore point outlasts its checkpoint for a whole interval.
 Task<> RestorePointAuditor::run_audits() {
-    while (true) {
+    // The previous owner's interval is lost, and this one spends its first on learning the published id.
+    constexpr Duration kInitialInterval = 10s;
+    for (int count = 0;; ++count) {
         const RestorePointId id = options_.published_id;
-        co_await sleep_for(get_audit_interval(segment_count_));
+        co_await sleep_for(count < 2 ? kInitialInterval : get_audit_interval(segment_count_));
         if (id != options_.published_id || options_.is_checkpoint_published()) continue;
         (co_await audit_restore_point()).IgnoreError();  // The status reports the failed requests.
     }
@@ -25,9 +27,13 @@ Task<Status> RestorePointAuditor::audit_restore_point() {
     Result<std::vector<RestorePointKey>> keys =
         co_await list_restore_point_manifests(reader.runtime, get_restore_points_prefix(reader.address.array_id));
     CO_RETURN_IF_ERROR(keys.status());
-    if (published_id != RestorePointId{})
+    if (published_id != RestorePointId{}) {
+        // A leader of a later view takes an earlier manifest for the newest one.
+        if (std::ranges::all_of(*keys, [&](const RestorePointKey& key) { return key.id < published_id; }))
+            damaged_id_ = published_id;
         std::erase_if(*keys, [&](const RestorePointKey& key) { return key.id != published_id; });
-    if (keys->empty()) co_return Status();  // The leader checks the manifest.
+    }
+    if (keys->empty()) co_return Status();
     const RestorePointKey key = keys->back();
     const Result<Root> root = co_await reader.read_root(key);
     CO_RETURN_IF_ERROR(root.status());
