@@ -320,3 +320,16 @@ def test_every_retained_restore_point_is_whole_under_load(make_cluster):
         earlier_time = datetime.fromisoformat(report["instant"]) - timedelta(milliseconds=1)
         report = verify_bucket(cluster, "--quick", "--before", earlier_time.isoformat())
     assert report["is_whole"] and instants and parse_time(report["instant"]) <= stop_time - 2
+
+
+@pytest.mark.xfail(strict=False, reason="no object records the replica.retention of the source")
+def test_a_drill_uses_the_retention_of_its_source(make_cluster):
+    source, _ = start_replicated_cluster(make_cluster, {"replica.retention": "20s"})
+    replica_settings = source.get_bucket_settings("replica")
+    drill = start_blank_cluster(
+        make_cluster, source, {"restore_source": {key: replica_settings[key] for key in ["endpoint", "bucket"]}})
+    point_time = datetime.now().astimezone().isoformat()
+    write_volumes(source)
+    wait_until_replicated(source)
+    time.sleep(10)  # Half of the retention.
+    assert "Raise replica.retention" in get_restore_error(drill, "--drill", "--before", point_time)
