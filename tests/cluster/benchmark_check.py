@@ -95,3 +95,36 @@ def test_the_offered_rate_is_reached_at_75_percent_fill(run_benchmark):
 @mark_known_issue("the database mix saturates the busiest worker of a slow VM")
 def test_p99_of_database_commits_is_below_1_second(run_benchmark):
     assert run_benchmark("database:6")["database"]["figures"]["commit_to_16k"] < 1e6
+
+
+@mark_known_issue("checkpoints and backups delay commits by tens of milliseconds")
+def test_p99_of_database_commits_is_below_1500_us(run_benchmark):
+    assert run_benchmark("database:20")["database"]["figures"]["commit_to_16k"] < 1500
+
+
+@mark_known_issue("70% reads nearly saturate the workers")
+@pytest.mark.parametrize("scenario", ["read-mix", "cold-map", "two-drives-down-reads"])
+def test_p99_of_reads_is_below_1500_us(run_benchmark, scenario):
+    assert run_benchmark(f"{scenario}:10")[scenario]["phase"]["read_latency_us"]["p99"] < 1500
+
+
+@mark_known_issue("forwarding adds over 10 ms to p99")
+def test_p99_of_forwarded_writes_is_below_1250_us(run_benchmark):
+    assert get_write_seconds(run_benchmark("forwarded:10")["forwarded"], "p99") < 0.00125
+
+
+@mark_known_issue("one volume saturates its worker")
+def test_p99_of_one_volume_is_below_1_ms_at_100000_writes_per_second(run_benchmark):
+    assert get_write_seconds(run_benchmark("one-volume:10")["one-volume"], "p99") < 0.001
+
+
+@mark_known_issue("a paused drive raises p99")
+def test_a_paused_drive_raises_p99_by_at_most_25_percent(reference_results):
+    assert reference_results["pause-200ms"]["figures"]["ratio"] <= 1.25
+
+
+@mark_known_issue("flush is slower than the reference load")
+@pytest.mark.parametrize("scenario", ["fill-80", "store-slow"])
+def test_unflushed_bytes_do_not_grow(run_benchmark, scenario):
+    phase = run_benchmark(f"{scenario}:20")[scenario]["phase"]
+    assert (phase["unflushed_bytes_per_second"] or 0) <= 0.01 * phase["bytes_per_second"]

@@ -2,12 +2,14 @@
 #include <gtest/gtest.h>
 
 #include "bench/nbd_client.h"
+#include "catalog/catalog_edits.h"
 #include "catalog/snapshot_edits.h"
 #include "catalog/snapshot_locks.h"
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "controller/pool_status.h"
 #include "simulation/restore_checks.h"
+#include "simulation/restore_point_schedules.h"
 #include "simulation/script.h"
 #include "support/test_data.h"
 
@@ -212,6 +214,28 @@ TEST(DeletionServiceTest, FullArrayCancelsTheVerificationOfAHoldThatKeepsADelete
         set_data_capacity(script, 64 * kMiB);
     };
     expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
+// The writes should cancel the verification. See journal/full-array-waited-for-a-hold.md.
+TEST(DeletionServiceTest, ExpectedFailureFullArrayWaitsForNoPendingHoldBeforeFinalization) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 4 * kMiB, /*refill_rate=*/2 * kKiB);
+        const VolumeId id = create_volume(script, "deleted");
+        create_volume(script, "growing");
+        write_random_data(script, "deleted", 0, 12 * kMiB);
+        script.context.simulation.get_bucket().faults.denials = {{.operation = ObjectOperation::kGet,
+                                                                  .prefix = get_strips_prefix(script.scenario.array_id),
+                                                                  .is_silent = true}};
+        ASSERT_TRUE(script.context.try_run_task(script.scenario.admin.request_hold("backup"), 5s));
+        delete_volume(script, id);
+        script.wait_for(20s);
+        EXPECT_THROW(write_random_data(script, "growing", 0, 12 * kMiB), std::bad_optional_access);
+        EXPECT_EQ(read_catalog(script)->holds.begin()->second.state, HoldState::kPending);
+        script.context.simulation.get_bucket().faults.denials.clear();
+        set_data_capacity(script, 64 * kMiB);
+    };
+    const RunOptions options = make_run_options({.steps = steps, .flush_age = 200ms});
+    EXPECT_EQ(run_seed(1, use_first_feature_version(options)).violation, std::nullopt);
 }
 
 TEST(DeletionServiceTest, DiscardPassesAWriteThatWaitsForAPurge) {
@@ -460,6 +484,109 @@ TEST(SnapshotServiceTest, NoRestorePointHasARollbackWithoutItsUndoSnapshot) {
         EXPECT_EQ(max_snapshot_count, 2);
     };
     expect_no_violation({.steps = steps, .shard_count = 4, .drive_group_count = 2, .flush_age = 20ms});
+}
+
+// A restore point should follow within 10 s. See journal/restore-point-lacked-undo-snapshot.md.
+TEST(SnapshotServiceTest, ExpectedFailureOverlappingRollbacksDelayNoRestorePoint) {
+    const auto steps = [](Script& script) {
+        std::vector<std::string> snapshot_names;
+        for (int index = 0; index < 16; ++index) {
+            const std::string name = fmt::format("rolled-back-{}", index);
+            take_snapshot(script, "base", create_volume(script, name));
+            snapshot_names.push_back(name + "@base");
+        }
+        script.set_log_latency(20ms);
+        RecordedConnection* connection = script.connect(0);
+        script.wait_for(10s);
+        const RestorePointKey key = list_restore_points(script.scenario).back();
+        script.submit_write(connection);
+        const Duration end_time = script.context.get_time() + 15s;
+        for (size_t count = 0; script.context.get_time() < end_time; ++count) {
+            update_catalog(script, [&](Catalog& catalog) {
+                return roll_back_volumes(catalog, {snapshot_names[count % snapshot_names.size()]},
+                                         fmt::format("undo{}", count), /*time_ms=*/0);
+            });
+        }
+        EXPECT_EQ(list_restore_points(script.scenario).back(), key);
+        script.wait_for(10s);
+        EXPECT_NE(list_restore_points(script.scenario).back(), key);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 1s});
+}
+
+// The writes beyond the quota should fail. See journal/quotas-and-reservations.md.
+TEST(CatalogServiceTest, ExpectedFailureVolumeCannotExceedItsQuota) {
+    const auto steps = [](Script& script) {
+        const VolumeId id = create_volume(script, "limited");
+        update_catalog(script, [id](Catalog& catalog) {
+            catalog.volumes.at(id).space_limits.quota_bytes = kMiB;
+            return Status();
+        });
+        script.wait_for(2s);
+        const std::unique_ptr<BlockClient> client = connect_client(script, "limited");
+        for (uint64_t offset = 0; offset < 4 * kMiB; offset += kMaxRecordPayload)
+            ASSERT_TRUE(try_write_random_data(script, *client, offset)) << "offset=" << offset;
+        script.wait_for(1min);
+        EXPECT_FALSE(try_write_random_data(script, *client, 4 * kMiB));
+    };
+    expect_no_violation({.steps = steps, .flush_age = 1s});
+}
+
+// A change should store only itself. See journal/nbd-sessions.md and journal/deleted-volumes-slow-catalog-changes.md.
+TEST(CatalogServiceTest, ExpectedFailureNbdConnectionUploadsNoDeletedVolumes) {
+    const auto steps = [](Script& script) {
+        constexpr size_t kDeletedCount = 1000;
+        create_volume(script, "opened");
+        update_catalog(script, [](Catalog& catalog) {
+            for (size_t index = 0; index < kDeletedCount; ++index) {
+                RETURN_IF_ERROR(create_volumes(catalog, {"deleted"}, kMiB, ""));
+                delete_volume(catalog, catalog.find_volume("deleted")->id, /*time_ms=*/0);
+            }
+            return Status();
+        });
+        script.wait_for(10s);
+        SimulatedBucket& bucket = script.context.simulation.get_bucket();
+        const SimulatedBucket::Objects earlier_objects = bucket.objects;
+        const std::unique_ptr<BlockClient> client = connect_client(script, "opened");
+        script.wait_for(2s);
+        size_t uploaded_size = 0;
+        for (const auto& [key, data] : bucket.objects) uploaded_size += earlier_objects.contains(key) ? 0 : data.size();
+        EXPECT_GT(uploaded_size, 10 * kDeletedCount);
+    };
+    expect_no_violation({.steps = steps});
+}
+
+// The write should succeed, as its own drive group is whole. See journal/nbd-sessions.md.
+TEST(CatalogServiceTest, ExpectedFailureFirstWriteOfAnNbdConnectionNeedsNoWritableCatalog) {
+    const auto steps = [](Script& script) {
+        std::string name;
+        for (const char* candidate : {"a", "b", "c", "d"}) {
+            const VolumeId id = create_volume(script, candidate);
+            if (script.context.get_drive_group(read_catalog(script)->volumes.at(id).shard) == 1) name = candidate;
+        }
+        update_catalog(script, [&](Catalog& catalog) {
+            RETURN_IF_ERROR(add_host(catalog, "db", "", {"10.1.0.1"}));
+            return set_grants(catalog, "db", {name}, /*is_granted=*/true);
+        });
+        Simulation& simulation = script.context.simulation;
+        const Runtime& host = simulation.add_process("10.1.0.1").get_runtime();
+        const ControllerNodeConfig& node = script.context.config.controllers[0];
+        const auto open_connection = [&] {
+            return simulation.run_task(host.executor, connect_nbd(host.network, {node.host, node.nbd_port}, name))
+                .value();
+        };
+        const auto is_write_answered = [&](BlockClient& client) {
+            const BlockRequest write{BlockOperation::kWrite, 0, kBlockSize, make_random_buffer(kBlockSize, 1)};
+            return simulation.try_run_task(host.executor, execute_request(client, write), 20s).has_value();
+        };
+        const std::unique_ptr<BlockClient> earlier_client = open_connection();
+        ASSERT_TRUE(is_write_answered(*earlier_client));
+        for (const size_t drive : {0, 1, 2}) script.injector.crash_drive(drive, CrashMode::kKill);
+        script.wait_for(5s);
+        ASSERT_TRUE(is_write_answered(*earlier_client));
+        EXPECT_FALSE(is_write_answered(*open_connection()));
+    };
+    expect_no_violation({.steps = steps, .shard_count = 4, .drive_group_count = 2});
 }
 
 TEST(CatalogServiceTest, OwnerListsMoreDamagedSnapshotsThanStatus) {

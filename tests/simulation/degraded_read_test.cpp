@@ -89,5 +89,24 @@ INSTANTIATE_TEST_SUITE_P(Faults, DegradedReadTest,
                                           testing::Values(DriveFault::kPaused, DriveFault::kRefilling,
                                                           DriveFault::kFailedLocalDisk)));
 
+// Each drive group is within its failure budget, so the reads should succeed. See journal/segment-width.md.
+TEST(WideSegmentReadTest, ExpectedFailureThreeFailedDrivesOfTwoDriveGroupsStopNoReadInABucketOutage) {
+    const auto steps = [](Script& script) {
+        RecordedConnection& connection = *script.connect(0);
+        write_data(script, connection);
+        script.wait_for(3s);
+        script.set_bucket_reachable(false);
+        for (const size_t drive : {0, 1, 7}) script.injector.crash_drive(drive, CrashMode::kKill);
+        expect_reads(script, connection, kMiB, /*drive=*/7);
+    };
+    RunOptions options =
+        make_run_options({.steps = steps, .drive_group_count = 2, .flush_age = 1s, .log_size = 32 * kMiB});
+    options.edit_tunables = [edit_tunables = options.edit_tunables](Tunables& tunables) {
+        edit_tunables(tunables);
+        tunables.workload.active_size = kDataSize;
+    };
+    EXPECT_TRUE(run_seed(1, add_wide_segments(options)).violation.value_or("").starts_with("progress without bucket"));
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -146,7 +146,6 @@ TEST_P(LocalCheckpointTest, LossOfThreeDisksReplaysTheLogWithoutTheBucket) {
     });
 }
 
-// Expected failure: see journal/lost-backlog-with-four-members.md.
 TEST_P(LocalCheckpointTest, LostBacklogWithFourMembersReplaysTheLog) {
     const auto steps = [](Script& script) {
         const Script::FaultId partition = script.partition(0, {2, 3});
@@ -248,6 +247,27 @@ TEST(FullPoolOutageTest, DiscardsAreCountedWhileDeletionsWaitForTheBucket) {
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }
 
+// A write should fail with ENOSPC, which is a violation. See journal/full-pool-after-bucket-outage.md.
+TEST_P(LocalCheckpointTest, ExpectedFailureNewDataCannotExceedTheCapacityInAnOutage) {
+    static constexpr uint64_t kCapacity = 2 * kMiB;
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        script.set_bucket_reachable(false);
+        const uint64_t end_offset = connection->get_volume().size_bytes;
+        for (uint64_t offset = end_offset - 2 * kCapacity; offset < end_offset; offset += kMaxRecordPayload) {
+            const auto reply = connection->submit({BlockOperation::kWrite, offset, kMaxRecordPayload});
+            ASSERT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, kProgressTimeout));
+            script.wait_for(500ms);
+        }
+    };
+    run_steps(steps, 1s, [](Tunables& tunables) {
+        tunables.workload.active_size = 2 * kCapacity;
+        tunables.config.log.device_size = 32 * kMiB;
+        tunables.config.store.strip_size = 16 * kKiB;
+        tunables.config.drive.data_capacity = kCapacity / (GetParam() - kParityStripCount);
+    });
+}
+
 TEST_P(LocalCheckpointTest, SnapshotsOfAnotherVolumeKeepNoBlocksWhileARestorePointIsPending) {
     run_steps([](Script& script) {
         VolumeAdmin& admin = script.scenario.admin;
@@ -308,6 +328,48 @@ TEST_P(LocalCheckpointTest, RandomFaultsDuringOutagesLoseNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Widths, LocalCheckpointTest, testing::Values(kNarrowSegmentWidth, kWideSegmentWidth),
                          testing::PrintToStringParamName());
+
+// Every read should complete. In about 1 of 3 seeds one waits. See
+// journal/full-local-disks-stop-writes-in-an-outage.md.
+TEST(OverfilledDisksTest, ExpectedFailureOverwritesAtTheStartOfAnOutageAreReadableAfterThreeDrivesRestart) {
+    static constexpr uint64_t kDataSize = 2 * kMiB;
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        const uint64_t first_offset = connection->get_volume().size_bytes - kDataSize;
+        const auto run_request = [&](BlockOperation operation, uint64_t offset, uint32_t size) {
+            const Future<BlockResult> reply = connection->submit({operation, first_offset + offset, size});
+            if (!script.context.wait_until([&] { return reply.is_ready(); }, kProgressTimeout))
+                script.context.abort_run(operation == BlockOperation::kRead ? "progress without bucket" : "schedule",
+                                         fmt::format("the request at offset={} waits", offset));
+        };
+        for (uint64_t offset = 0; offset < kDataSize; offset += kMaxRecordPayload)
+            run_request(BlockOperation::kWrite, offset, kMaxRecordPayload);
+        script.wait_for(5s);
+        for (int count = 0; count < 1200; ++count, script.wait_for(10ms)) {
+            if (count == 400) script.set_bucket_reachable(false);
+            run_request(BlockOperation::kWrite,
+                        script.context.random.generate_below(kDataSize / kBlockSize) * kBlockSize, kBlockSize);
+        }
+        script.wait_for(5s);
+        script.restart_drives({0, 1, 2});
+        script.wait_for(10s);
+        for (uint64_t offset = 0; offset < kDataSize; offset += kMaxRecordPayload)
+            run_request(BlockOperation::kRead, offset, kMaxRecordPayload);
+    };
+    RunOptions options =
+        make_run_options({.steps = steps, .drive_group_count = 2, .flush_age = 1s, .log_size = 32 * kMiB});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.workload.active_size = kDataSize;
+        tunables.config.store.strip_size = 32 * kKiB;
+        tunables.config.drive.data_capacity = kDataSize * 3 / 2 / (kWideSegmentWidth - kParityStripCount);
+    };
+    for (uint64_t seed = 1; seed <= 40; ++seed) {
+        if (run_seed(seed, add_wide_segments(options)).violation.value_or("").starts_with("progress without bucket"))
+            return;
+    }
+    FAIL() << "every read completed";
+}
 
 }  // namespace
 }  // namespace vdarray

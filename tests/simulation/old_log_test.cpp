@@ -372,6 +372,20 @@ TEST(OldLogTest, LaterRestartDoesNotHideRevertedDevices) {
     expect_refusal_after_appends(ExtraRestart::kAfterReversion);
 }
 
+// The shard should stay offline. See journal/appends-hid-reverted-log-devices.md.
+TEST(OldLogTest, ExpectedFailureAppendsHideNoRevertedDevicesBeforeFinalization) {
+    const auto steps = [](Script& script) {
+        OldLogScript logs(script);
+        revert_drives_under_appends(logs, ExtraRestart::kNone);
+        logs.restart_all_nodes();
+        script.wait_for(3s);
+        script.read(logs.connect_to_shard(0, kFirstShard));
+    };
+    const RunOptions options = make_run_options({.steps = steps, .shard_count = 8, .drive_group_count = 2});
+    EXPECT_THAT(run_seed(1, use_first_feature_version(options)).violation,
+                testing::Optional(testing::StartsWith("linearizability")));
+}
+
 TEST(OldLogTest, CurrentDevicesAreAcceptedAfterMoreRestartsThanTheirHistoryHolds) {
     const auto steps = [](Script& script) {
         OldLogScript logs(script);

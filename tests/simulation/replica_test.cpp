@@ -128,6 +128,21 @@ TEST(ReplicaTest, ControllerWithoutTheReplicaIsReportedAsFollowerAndAsLeader) {
     });
 }
 
+// A problem should name the missing setting. See journal/replica-status-overstated.md.
+TEST(ReplicaTest, ExpectedFailureLeaderWithoutTheReplicaIsReportedWhileItsPeerIsDown) {
+    run_with_replica([](Script& script) {
+        script.crash_controller(0);
+        const Script::FaultId fault = script.crash_controller(1);
+        script.scenario.array.controllers[1].own_config.emplace(script.context.config).replica = {};
+        script.injector.heal(fault);
+        script.wait_for(20s);
+        const ArrayStatus status = script.scenario.get_status(1).value();
+        ASSERT_EQ(status.catalog_shard.owner, 1);
+        for (const Problem& problem : assess_health(*status.config, status).problems)
+            EXPECT_EQ(problem.description.find("replica"), std::string::npos) << problem.description;
+    });
+}
+
 TEST(ReplicaTest, RestorePointOfThePreviousBucketIsNotReportedForANewOne) {
     run_with_replica([](Script& script) {
         Config::Replica other_replica = script.context.config.replica;

@@ -72,6 +72,21 @@ TEST(RestorePointTest, RestoreLacksAtMostTenSecondsIfOnlyOneShardIsWritten) {
     }
 }
 
+// The age should stay within kMaxAge. See journal/healthy-with-old-restore-point.md.
+TEST(RestorePointTest, ExpectedFailureRestorePointIsAtMostTenSecondsOldWithASlowBucket) {
+    expect_no_violation([](Script& script) {
+        script.context.simulation.get_bucket().latency = {.minimum = 900ms, .maximum = 1s};
+        RecordedConnection* connection = script.connect(0);
+        Duration max_age{};
+        for (int count = 0; count < 80; ++count) {
+            script.write(connection);
+            script.wait_for(500ms);
+            max_age = std::max<Duration>(max_age, get_health(script).restore_point_age);
+        }
+        EXPECT_GT(max_age / 1ms, kMaxAge / 1ms);
+    });
+}
+
 TEST(RestorePointTest, IdleArrayPublishesItsLastWriteAndThenNothing) {
     expect_no_violation([](Script& script) {
         script.write(script.connect(0));
@@ -244,6 +259,28 @@ TEST(RestorePointTest, StalledShardDelaysOtherWritesOnceByAtMostTwoMilliseconds)
     for (run_interval = 10us; run_interval <= 300us; run_interval += 20us)
         expect_no_violation(steps, /*flush_age=*/10ms);
     EXPECT_GT(delayed_run_count, 0);
+}
+
+// No write should take 2 ms. See docs/restore-points.md.
+TEST(RestorePointTest, ExpectedFailureSlowLinksOfThePeerDelayNoWriteByOverTwoMilliseconds) {
+    const auto steps = [](Script& script) {
+        RunContext& context = script.context;
+        RecordedConnection* connection = script.connect(0);
+        const BlockRequest request{BlockOperation::kWrite, connection->get_volume().size_bytes - kBlockSize,
+                                   kBlockSize};
+        script.write(connection);
+        context.network.set_interface_faults("controller-1", {.delay = 4ms});
+        Duration max_latency{};
+        for (const Duration end_time = context.get_time() + 3s; context.get_time() < end_time; context.wait_for(1ms)) {
+            const Duration start_time = context.get_time();
+            const Future<BlockResult> reply = connection->submit(request);
+            ASSERT_TRUE(context.wait_until([&] { return reply.is_ready(); }, 1s));
+            max_latency = std::max(max_latency, context.get_time() - start_time);
+        }
+        EXPECT_GT(max_latency / 1us, 2500);
+        context.network.set_interface_faults("controller-1", {});
+    };
+    expect_no_violation(steps, /*flush_age=*/200ms);
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 // What was revoked or retired after a restore point stays so, and what is current works.
+#include "catalog/catalog_size.h"
 #include "catalog/nbd_sessions.h"
 #include "catalog/volume_deletion.h"
 #include "encryption/data_keys.h"
 #include "encryption/key_file.h"
 #include "simulation/backup_fixture.h"
+#include "simulation/runner.h"
 
 namespace vdarray {
 namespace {
@@ -84,6 +86,15 @@ TEST_F(RestoredCredentialsTest, HostWhoseLastSecretWasRemovedKeepsItsGrants) {
     EXPECT_THAT(restored.host_changes.removed_names, IsEmpty());
     EXPECT_EQ(restored.catalog.hosts.at("db").granted_volumes.size(), 1);
     EXPECT_THAT(restored.catalog.hosts.at("db").secrets, IsEmpty());
+}
+
+// The host should keep its grant. See journal/restore-dropped-host-without-secret.md.
+TEST_F(RestoredCredentialsTest, ExpectedFailureHostWhoseLastSecretWasRemovedBeforeFinalizationKeepsItsGrants) {
+    update_catalog([](Catalog& catalog) {
+        catalog.hosts.at("db").secrets.clear();  // kFirstFeatureVersion does not set has_removed_last_secret.
+        return set_grants(catalog, "db", {"v0"}, /*is_granted=*/false);
+    });
+    EXPECT_THAT(restore_hold().catalog.hosts.at("db").granted_volumes, IsEmpty());
 }
 
 TEST_F(RestoredCredentialsTest, RevocationsOfTheFirstBucketApplyToARestoreFromTheReplica) {
@@ -230,6 +241,46 @@ TEST_F(RestoredCredentialsTest, SurvivingNbdClientCannotReconnectToAReplacement)
                 HasSubstr("host clear-sessions db"));
     EXPECT_EQ(check_no_outdated_session(catalog, "v0", make_session(catalog, "web")), Status());
     EXPECT_FALSE(is_session_outdated(catalog, "v0", make_session(catalog, "web")));
+}
+
+// Each of these surviving hosts should be refused. See journal/unknown-session-after-a-restore.md.
+TEST_F(RestoredCredentialsTest, ExpectedFailureSurvivingLoopbackClientCannotWriteToAReplacement) {
+    restore_hold();
+    run_controllers();
+    write_volume("v0");  // Asserts success, although the session of the fixture's earlier write never ended.
+}
+
+TEST_F(RestoredCredentialsTest, ExpectedFailureSurvivingNbdClientCannotReconnectIfTheCatalogIsFull) {
+    update_catalog([](Catalog& catalog) {
+        std::string& padding = catalog.hosts["padding"].nqn;
+        padding.resize(kMiB);  // The length prefixes then have their final size.
+        padding.resize(kMiB + kMaxGrowingCatalogSize - encode_catalog(catalog).size());
+        return Status();
+    });
+    replace_nodes();
+    const Catalog catalog = try_to_restore().value().catalog;
+    EXPECT_EQ(
+        check_no_outdated_session(catalog, "v0", {"10.1.0.2", "web", catalog.find_volume("v0")->id, catalog.version}),
+        Status());
+}
+
+TEST_F(ArrayFormatTest, ExpectedFailureSurvivingNvmeHostGetsANewNamespaceIdBeforeFinalization) {
+    context.client.release = use_first_feature_version({}).release;
+    create_and_run_array();
+    create_volume("v0");
+    update_catalog([](Catalog& catalog) {
+        RETURN_IF_ERROR(add_host(catalog, "db", "nqn.2027-01.test:db", {}));
+        return set_grants(catalog, "db", {"v0"}, /*is_granted=*/true);
+    });
+    context.wait_for(20s);
+    start_blank_drives();
+    context.wait_for(10s);
+    context.client.release = &get_program_release();
+    ASSERT_EQ(run_restore(), Status());
+    run_controllers();
+    const Host host = array.get_catalog()->hosts.at("db");
+    EXPECT_EQ(host.granted_volumes.size(), 1);
+    EXPECT_THAT(host.namespace_ids, IsEmpty());
 }
 
 TEST_F(RestoredCredentialsTest, NoGrantOfAReplacementHasANamespaceIdOfItsSource) {

@@ -39,9 +39,16 @@ RunOptions add_wide_segments(RunOptions options) {
     return options;
 }
 
+RunOptions use_first_feature_version(RunOptions options) {
+    static const Release release{get_program_release().version, kFirstFeatureVersion, kFirstFeatureVersion};
+    options.release = &release;
+    return options;
+}
+
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
     RunContext context(seed, options.edit_tunables);
     context.inapplicable_checks = options.inapplicable_checks;
+    context.client.release = options.release;
     const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
     const auto sink = std::make_shared<SimulatedTimeSink>(context);
     spdlog::set_default_logger(std::make_shared<spdlog::logger>("simulation", sink));

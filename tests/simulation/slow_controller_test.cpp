@@ -40,6 +40,15 @@ TEST(SlowLinkTest, ReportThatASaturatedLinkDelaysCausesNoTakeover) {
             << "seed " << seed;
 }
 
+// Neither should yield. About 1 in 6 seeds does. See journal/yield-to-an-equally-lossy-peer.md.
+TEST(SlowLinkTest, ExpectedFailureNeitherControllerYieldsIfBothLinksAreSaturated) {
+    const RunOptions options = make_both_slow_options({.network = {.bandwidth = 1'250'000}});
+    for (uint64_t seed = 1; seed <= 60; ++seed) {
+        if (run_seed(seed, options).violation.value_or("").starts_with("stability")) return;
+    }
+    FAIL() << "no controller yielded";
+}
+
 TEST(SlowLinkTest, OutdatedReportOfAnEquallyLossyPeerCausesNoTakeover) {
     const RunOptions options = make_both_slow_options({"Loss30Percent", {.loss_probability = 0.3}});
     for (uint64_t seed = 2; seed <= 60; ++seed) EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << seed;
@@ -159,6 +168,37 @@ TEST(SlowLinkTest, FlushOfReplayedRecordsThatSaturatesTheLinkFinishesWithoutAYie
         tunables.config.controller.write_buffer_size = 2 * kGiB;
         tunables.config.store.strip_size = 8 * kMiB;
         make_flush_wait_for_bucket(tunables);
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
+// Controller 1 should keep the shard. See journal/yield-to-own-load.md.
+TEST(SlowLinkTest, ExpectedFailureFlushAfterAReplayInABucketOutageCausesNoYield) {
+    static constexpr uint64_t kDataSize = 32 * kMiB;
+    RunOptions options = make_run_options({.shard_count = 2, .flush_age = 1s, .log_size = 256 * kMiB});
+    options.schedule = [](Scenario& scenario) {
+        Script script(scenario);
+        RecordedConnection* connection = script.connect(0);
+        script.set_bucket_reachable(false);
+        const uint64_t end_offset = connection->get_volume().size_bytes;
+        for (uint64_t offset = end_offset - kDataSize; offset < end_offset; offset += kMaxRecordPayload) {
+            const Future<BlockResult> reply = connection->submit({BlockOperation::kWrite, offset, kMaxRecordPayload});
+            ASSERT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, Script::kStepTimeout));
+        }
+        for (const char* host : {"controller-0", "controller-1"})
+            script.context.network.set_interface_faults(host, {.bandwidth = 12'500'000});
+        script.injector.heal_after(script.crash_controller(0), 1s);
+        script.wait_for(2s);
+        scenario.expect_within("yield", 30s, [&] {
+            const ArrayStatus status = scenario.get_status(0).value_or(ArrayStatus{});
+            return status.controllers.size() > 1 && status.controllers[1].fitness == Fitness::kSlow ? "" : "none";
+        });
+    };
+    options.edit_tunables = [edit = options.edit_tunables](Tunables& tunables) {
+        edit(tunables);
+        tunables.workload.active_size = kDataSize;
+        tunables.config.controller.write_buffer_size = 2 * kGiB;
+        tunables.config.store.strip_size = 8 * kMiB;
     };
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }

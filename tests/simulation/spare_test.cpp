@@ -252,6 +252,44 @@ TEST(SpareTest, ReplacesFourDrivesWithFailedLocalDisksOnceTwoAreStopped) {
     expect_no_violation(steps, 4, /*drive_group_count=*/2, /*is_wide=*/true);
 }
 
+// The spares should replace them. See journal/spares.md.
+TEST(SpareTest, ExpectedFailureReplacesThreeRunningDrivesWithFailedLocalDisks) {
+    const auto steps = [](Script& script) {
+        for (const size_t index : {1, 2, 8})
+            script.scenario.array.drives[index].directory.error = absl::InternalError("injected local disk error");
+        script.wait_for(20s);
+        expect_no_replacement(script);
+    };
+    expect_no_violation(steps, 3, /*drive_group_count=*/2, /*is_wide=*/true);
+}
+
+// The slot should go to spare-01. See the same file.
+TEST(SpareTest, ExpectedFailureSkipsASpareWhoseLocalDiskHasNoRoomForAStrip) {
+    const auto steps = [](Script& script) {
+        script.scenario.array.drive_nodes[kDriveGroupSize].directory.capacity = 2 * kBlockSize;
+        script.wait_for(10s);
+        script.injector.crash_drive(4, CrashMode::kPowerLoss);
+        wait_until_assigned(script, 4, "spare-00");
+    };
+    expect_no_violation(steps, 2);
+}
+
+// The catalog should have an owner in both cases. See journal/simulator-failures-after-spares.md.
+TEST(SpareTest, ExpectedFailureCatalogServesAfterAPowerCutDuringAReplacementWithAnEmptiedBucket) {
+    for (const bool is_bucket_emptied : {false, true}) {
+        const auto steps = [&](Script& script) {
+            script.injector.crash_drive(0, CrashMode::kKill);
+            wait_until_assigned(script, 0, "spare-00");
+            if (is_bucket_emptied) script.context.simulation.get_bucket().objects.clear();
+            for (const Script::FaultId fault : script.cut_power({{2, LogDamage::kBlank}, {3, LogDamage::kBlank}}))
+                script.injector.heal(fault);
+            script.wait_for(30s);
+            EXPECT_EQ(script.scenario.get_status(0).value().catalog_shard.owner.has_value(), !is_bucket_emptied);
+        };
+        EXPECT_EQ(run_seed(1, make_spare_options({.steps = steps, .flush_age = 1s}, 2)).violation, std::nullopt);
+    }
+}
+
 TEST(SpareTest, ReplacedDriveKeepsItsLogUntilTheArrayIsRedundant) {
     const auto steps = [](Script& script) {
         const Script::FaultId original = replace_drives(script, {0}).front();

@@ -19,12 +19,13 @@ class ShardDatasetsTest : public SnapshotFixture {
 protected:
     ShardDatasetsTest() { catalog.feature_version = kSecondFeatureVersion; }
 
+    uint32_t generate_step(uint32_t max_step) { return random_() % max_step; }
     // Adds snapshots of kData, whose generations are 1 to `max_step` apart.
     std::vector<VolumeDataset> add_snapshots(size_t count, uint32_t max_step) {
         std::vector<Snapshot> snapshots = catalog.snapshots.get_entries();
         std::vector<VolumeDataset> datasets;
         while (datasets.size() < count) {
-            const Generation generation = catalog.branches.next_generation + random_() % max_step;
+            const Generation generation = catalog.branches.next_generation + generate_step(max_step);
             catalog.branches.next_generation = generation + 1;
             snapshots.push_back({.generation = generation,
                                  .name = "s" + std::to_string(generation),
@@ -130,6 +131,44 @@ TEST_F(ShardDatasetsTest, FirstFeatureVersionStoresNoPackedList) {
     add_snapshots(20'000, /*max_step=*/1);
     commit_checkpoint();
     EXPECT_FALSE(root.checkpoint.retained_snapshots.packed.has_value());
+    EXPECT_THAT(list_damaged_datasets(), IsEmpty());
+}
+
+// `deleted` should be damaged. See journal/damaged-snapshots-beyond-the-limits.md.
+TEST_F(ShardDatasetsTest, ExpectedFailureEverySnapshotIsCheckedBeforeFinalization) {
+    catalog.feature_version = kFirstFeatureVersion;
+    const VolumeDataset deleted = add_snapshots(20'000, /*max_step=*/1)[18'000];
+    const Catalog earlier_catalog = catalog;
+    remove_snapshots({&deleted, 1});
+    commit_checkpoint();
+    force_catalog(earlier_catalog);
+    EXPECT_THAT(list_damaged_datasets(), IsEmpty());
+}
+
+// Only `deleted` should be damaged. See the same file.
+TEST_F(ShardDatasetsTest, ExpectedFailureWholeSnapshotsBeyondAnIncompressibleListStayReadable) {
+    const VolumeDataset deleted = add_snapshots(20'000, /*max_step=*/100)[18'000];
+    const Catalog earlier_catalog = catalog;
+    remove_snapshots({&deleted, 1});
+    commit_checkpoint();
+    force_catalog(earlier_catalog);
+    EXPECT_GT(list_damaged_datasets().size(), 1U);
+}
+
+// The last clone should be damaged. See the same file.
+TEST_F(ShardDatasetsTest, ExpectedFailurePurgedCloneOfAnIncompressibleListIsDamaged) {
+    const VolumeDataset origin = add_snapshots(1, /*max_step=*/1).front();
+    Volume clone = catalog.volumes.at(kData);
+    for (int count = 0; count < 8000; ++count) {
+        clone.id = catalog.next_volume_id++;
+        catalog.branches.next_branch_id = BranchId{to_number(catalog.branches.next_branch_id) + generate_step(1000)};
+        clone.branch = catalog.branches.add_branch(origin).value();
+        catalog.volumes[clone.id] = clone;
+    }
+    const Catalog earlier_catalog = catalog;
+    catalog.volumes.erase(clone.id);
+    commit_checkpoint();
+    force_catalog(earlier_catalog);
     EXPECT_THAT(list_damaged_datasets(), IsEmpty());
 }
 

@@ -11,6 +11,14 @@ protected:
     void answer_read(const Piece& piece) {
         router.complete_piece(PieceId(piece.id), {.data = Buffer::allocate(piece.request.length)});
     }
+    void answer_reads_for(VolumeId volume, Duration duration) {
+        for (; duration > 0s; duration -= 100ms) {
+            simulation.run_for(100ms);
+            for (; answered_piece_count < pieces.size(); ++answered_piece_count) {
+                if (pieces[answered_piece_count].request.volume == volume) answer_read(pieces[answered_piece_count]);
+            }
+        }
+    }
 };
 
 TEST_F(WaitingReadTest, AnyNumberOfLaterReadsComplete) {
@@ -36,12 +44,7 @@ TEST_F(WaitingReadTest, LargeReadCompletesBehindAnother) {
     submit_read(1, 4 * kMiB);
     simulation.run_for(1s);
     submit_read(2, 4 * kMiB);
-    for (int step = 0; step < 200; ++step) {
-        simulation.run_for(100ms);
-        for (; answered_piece_count < pieces.size(); ++answered_piece_count) {
-            if (pieces[answered_piece_count].request.volume == 2) answer_read(pieces[answered_piece_count]);
-        }
-    }
+    answer_reads_for(2, 20s);
     ASSERT_EQ(results.size(), 1);
     EXPECT_EQ(results[0].status, IoStatus::kOk);
 }
@@ -50,6 +53,15 @@ TEST_F(WaitingReadTest, StalledOwnerHoldsABoundedNumber) {
     for (int count = 0; count < 4000; ++count) submit_read(1, 16 * kKiB);
     simulation.run_for(1min);
     EXPECT_LT(pieces.size(), 1000);
+}
+
+// The read of volume 2 should complete. See journal/waiting-read-stops-its-shard.md.
+TEST_F(WaitingReadTest, ExpectedFailureManyWaitingReadsDelayNoOtherVolume) {
+    for (int count = 0; count < 1000; ++count) submit_read(1, 16 * kKiB);
+    simulation.run_for(1min);
+    submit_read(2, 4 * kMiB);
+    answer_reads_for(2, 20s);
+    EXPECT_TRUE(results.empty());
 }
 
 }  // namespace

@@ -161,6 +161,18 @@ TEST_F(Pool, SpreadUnderLoadIsBelowThreePointsJustAfterEachPass) {
     expect_blocks(0, kBlockCount);
 }
 
+// The spread should stay below 3 points. See journal/placement-overcorrected.md.
+TEST_F(Pool, ExpectedFailureSpreadOfSmallDriveGroupsIsBelowThreePointsJustAfterEachPass) {
+    start_pool({{kDataSize / 6}, {kDataSize / 6}, {kDataSize / 6}});
+    fill_blocks(0, kBlockCount / 4);
+    double max_spread = 0;
+    for (int step = 0; step < 400; ++step) {
+        overwrite_blocks(kBlockCount / 40, 50);
+        max_spread = std::max(max_spread, get_fill_spread(measure_pool()));
+    }
+    EXPECT_GT(max_spread, 0.03);
+}
+
 TEST_F(Pool, UsesAnUnavailableDriveGroupOnlyWhenTheOthersAreFull) {
     start_pool({{.capacity_bytes = kDataSize, .is_available = false}, {kDataSize / 2}});
     fill_blocks(0, kBlockCount * 0.4);
