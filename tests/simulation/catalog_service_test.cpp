@@ -324,6 +324,20 @@ TEST(DeletionServiceTest, SnapshotThatWasJustDeletedCausesNoPurge) {
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }
 
+TEST(DeletionServiceTest, SnapshotThatWasDeletedInAnOutageCausesNoPurge) {
+    const auto steps = [](Script& script) {
+        delete_volume(script, fill_pool_with_snapshot(script, 6 * kMiB));
+        script.set_bucket_reachable(false);
+        request_snapshot_deletion(script, "s");
+        write_random_data(script, "growing", 6 * kMiB, 8 * kMiB + 768 * kKiB);
+        EXPECT_GT(get_bytes_to_purge(get_pool_space(script)), 0);
+        script.set_bucket_reachable(true);
+        script.wait_for(30s);
+        EXPECT_EQ(read_catalog(script)->recoverable_volumes.size(), 1);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
 TEST(DeletionServiceTest, ContinuousSnapshotDeletionsPostponeNoEarlyPurgeForEver) {
     const auto steps = [](Script& script) {
         set_data_capacity(script, 2 * kMiB);
