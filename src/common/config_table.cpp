@@ -192,9 +192,10 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_flag("io.yield_when_idle", config.io.yield_when_idle,
                   "Whether a polling thread yields when it finds no work. For threads that share a CPU."),
 
-        bind_automatic(bind_size, "preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
-                       "Heap that a controller claims at start-up, on huge pages. Twice the write buffer plus 3 GiB "
-                       "avoids page faults."),
+        bind_automatic(
+            bind_size, "preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
+            "Heap that a controller claims after its start, on huge pages. Twice the write buffer plus 3 GiB "
+            "avoids page faults."),
         bind_automatic(bind_size, "preallocation.drive_memory", config.preallocation.drive_memory, 0, kTiB,
                        "The same for a drive."),
         bind_size("preallocation.local_disk", config.preallocation.local_disk, 0, kTiB,
