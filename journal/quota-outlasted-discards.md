@@ -5,4 +5,4 @@
 - **Cause.** It was counted again only after 3% of its blocks had changed, and it could not write.
 - **Fix.** A family with a volume whose writes are refused is counted after any change.
 - **Cost.** More scans of such a family, with the usual pauses between them.
-- **Tests.** `VolumeUsageTest.LargeVolumeAtItsQuotaIsCountedAfterASmallDiscard`.
+- **Tests.** `LargeVolumeUsageTest.LargeVolumeAtItsQuotaIsCountedAfterASmallDiscard`.

@@ -4,6 +4,7 @@
 #include "format/root_copy.h"
 #include "log/root_copies.h"
 #include "simulation/array_format_fixture.h"
+#include "simulation/runner.h"
 
 namespace vdarray {
 namespace {
@@ -300,6 +301,16 @@ TEST_F(ArrayFormatTest, NewArrayNeedsHostSecretsAndRestrictsLoopback) {
     EXPECT_TRUE(has_rule(local_config));
     catalog.has_access_rules = false;  // As in an array of an earlier release.
     EXPECT_FALSE(has_rule(config));
+}
+
+// Both rules should apply, as in a new array with this configuration. See journal/insecure-defaults.md.
+TEST_F(ArrayFormatTest, ExpectedFailureArrayOfThePreviousReleaseHasAccessRules) {
+    context.client.release = use_first_feature_version({}).release;
+    create_and_run_array();
+    Config config = context.config;
+    config.hosts = {};
+    const AccessRules rules = array.get_catalog()->select_access_rules(config);
+    EXPECT_FALSE(rules.is_secret_required || rules.is_loopback_restricted);
 }
 
 TEST_F(ArrayFormatTest, CreateAndRestoreResumeAfterAnInterruption) {

@@ -2,12 +2,14 @@
 #include <gtest/gtest.h>
 
 #include "bench/nbd_client.h"
+#include "bench/nvme_host.h"
 #include "catalog/catalog_edits.h"
 #include "catalog/snapshot_edits.h"
 #include "catalog/snapshot_locks.h"
 #include "catalog/volume_deletion.h"
 #include "catalog/volume_edits.h"
 #include "controller/pool_status.h"
+#include "frontend/nvme/host_setup.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_point_schedules.h"
 #include "simulation/script.h"
@@ -378,6 +380,56 @@ TEST(DeletionServiceTest, WritesDoNotWaitForAPurgeThatNeedsTheBucket) {
     expect_no_violation({.steps = steps, .flush_age = 200ms, .log_size = 64 * kMiB});
 }
 
+// The writes should succeed, as in the previous test.
+TEST(DeletionServiceTest, ExpectedFailureWritesDoNotWaitForAPurgeThatNeedsTheCopyOfTheCatalog) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 8 * kMiB);
+        const VolumeId id = create_volume(script, "deleted");
+        create_volume(script, "growing");
+        write_random_data(script, "deleted", 0, 28 * kMiB);
+        delete_volume(script, id);
+        auto& denials = script.context.simulation.get_bucket().faults.denials;
+        denials = {{.operation = ObjectOperation::kPut,
+                    .prefix = fmt::format("{}{:04x}/", get_roots_prefix(script.scenario.array_id), kCatalogShard)}};
+        write_random_data(script, "growing", 0, 6 * kMiB);
+        EXPECT_THROW(write_random_data(script, "growing", 6 * kMiB, 14 * kMiB), std::bad_optional_access);
+        denials.clear();
+        script.wait_for(20s);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms, .log_size = 64 * kMiB});
+}
+
+Task<> run_discards(BlockClient& client) {
+    while ((co_await execute_request(client, {BlockOperation::kZero, 32 * kMiB, 8 * kMiB})).ok())
+        co_await sleep_for(10ms);
+}
+
+// The catalog should get the lower capacity during the discards. See journal/discards-postponed-purge.md.
+TEST(DeletionServiceTest, ExpectedFailureLowerCapacityIsAcceptedDuringContinuousDiscards) {
+    const auto steps = [](Script& script) {
+        set_data_capacity(script, 64 * kMiB);
+        delete_volume(script, create_volume(script, "deleted"));
+        create_volume(script, "discarded");
+        write_random_data(script, "discarded", 0, kMiB);
+        const uint64_t initial_capacity = read_catalog(script)->drive_capacity_bytes;
+        const std::unique_ptr<BlockClient> client = connect_client(script, "discarded");
+        TaskScope discards(script.context.client.executor);
+        discards.spawn(run_discards(*client));
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
+            const Script::FaultId fault = script.injector.crash_drive(index, CrashMode::kKill);
+            script.scenario.array.drives[index].own_config->drive.data_capacity = 32 * kMiB;
+            script.injector.heal(fault);
+            script.wait_for(2s);
+        }
+        script.wait_for(15s);
+        EXPECT_EQ(read_catalog(script)->drive_capacity_bytes, initial_capacity);
+        discards.cancel_all();
+        script.wait_for(30s);
+        EXPECT_LT(read_catalog(script)->drive_capacity_bytes, initial_capacity);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 200ms});
+}
+
 TEST(DeletionServiceTest, StalledShardDelaysNoPurgeOfAnotherShard) {
     const auto steps = [](Script& script) {
         std::map<size_t, VolumeId> ids;  // By drive group.
@@ -526,6 +578,55 @@ TEST(SnapshotServiceTest, ExpectedFailureOverlappingRollbacksDelayNoRestorePoint
         EXPECT_NE(list_restore_points(script.scenario).back(), key);
     };
     expect_no_violation({.steps = steps, .flush_age = 1s});
+}
+
+// One undo snapshot has a write, and the other lacks one that was acknowledged before that was sent. Unregistered
+// loopback clients keep their namespace ids, as all hosts do before `array upgrade finalize`.
+TEST(SnapshotServiceTest, ExpectedFailureUndoSnapshotOfAForcedRollbackIsConsistentAcrossVolumes) {
+    const auto steps = [](Script& script) {
+        RunContext& context = script.context;
+        std::array<std::string, kControllerCount> names;  // By owner.
+        std::array<std::unique_ptr<BlockClient>, kControllerCount> clients;
+        for (const char* name : {"a", "b"}) {
+            const VolumeId id = create_volume(script, name);
+            take_snapshot(script, "base", id);
+            const ControllerIndex owner = read_catalog(script)->volumes.at(id).shard;
+            const ControllerNodeConfig& node = context.config.controllers[owner];
+            NvmeHost host(context.client.network, {.address = {node.host, node.nvme_port},
+                                                   .subsystem_nqn = get_subsystem_nqn(context.config.array.name),
+                                                   .host_nqn = "nqn.2027-01.test:local",
+                                                   .io_queue_count = 1});
+            names[owner] = name;
+            clients[owner] = context.try_run_task(host.open_namespace(id), 5s).value().value();
+        }
+        const Script::FaultId pause = script.injector.pause_controller_thread(1, /*thread=*/0);
+        const auto roll_back = [&](ControllerNode& node) {
+            return node.update_catalog(
+                [](Catalog& catalog) { return roll_back_volumes(catalog, {"a@base", "b@base"}, "undo", 0); });
+        };
+        TaskScope scope(context.client.executor);
+        const auto rollback = start_task(scope, script.scenario.array.controllers[0].call(roll_back, 10s));
+        script.wait_for(20ms);
+        for (const auto& client : clients) ASSERT_TRUE(try_write_random_data(script, *client, 0));
+        script.injector.heal(pause);
+        script.wait_for(10s);
+        const auto has_write = [&](const std::string& name) {
+            const std::unique_ptr<BlockClient> client = connect_client(script, name + "@undo");
+            const Buffer data =
+                context.try_run_task(execute_request(*client, {BlockOperation::kRead, 0, kBlockSize}), 5s)
+                    .value()
+                    .value();
+            return std::ranges::count(data.get_span(), 0) < std::ssize(data.get_span());
+        };
+        EXPECT_FALSE(has_write(names[0]));
+        EXPECT_TRUE(has_write(names[1]));
+    };
+    RunOptions options = make_run_options({.steps = steps, .shard_count = 2});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.workload.uses_nvme = true;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }
 
 // The writes beyond the quota should fail. See journal/quotas-and-reservations.md.

@@ -214,9 +214,10 @@ TEST_P(LocalCheckpointTest, FullLocalDisksStopFlushAndKeepTheDurableCheckpoint) 
     });
 }
 
-TEST(FullPoolOutageTest, DiscardsAreCountedWhileDeletionsWaitForTheBucket) {
+// Fills a pool of `capacity_percent` of the data, and discards half of the data in an outage.
+void discard_in_outage(uint64_t capacity_percent, bool is_expected_to_stay_full) {
     static constexpr uint64_t kDataSize = 2 * kMiB;
-    const auto steps = [](Script& script) {
+    const auto steps = [=](Script& script) {
         RecordedConnection* connection = script.connect(0);
         const uint64_t begin_offset = connection->get_volume().size_bytes - kDataSize;
         const auto execute_request = [&](BlockOperation operation, uint64_t offset, uint32_t length) {
@@ -233,18 +234,27 @@ TEST(FullPoolOutageTest, DiscardsAreCountedWhileDeletionsWaitForTheBucket) {
             execute_request(BlockOperation::kZero, offset, kMaxRecordPayload);
             script.wait_for(3s);
         }
-        EXPECT_FALSE(is_full());
+        EXPECT_EQ(is_full(), is_expected_to_stay_full);
         script.set_bucket_reachable(true);
         script.wait_for(20s);
     };
     RunOptions options = make_run_options({.steps = steps, .flush_age = 1s});
-    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+    options.edit_tunables = [=, configure = options.edit_tunables](Tunables& tunables) {
         configure(tunables);
         tunables.workload.active_size = kDataSize;
         tunables.config.store.strip_size = 16 * kKiB;
-        tunables.config.drive.data_capacity = kDataSize * 11 / 10 / kNarrowDataStripCount;
+        tunables.config.drive.data_capacity = kDataSize * capacity_percent / 100 / kNarrowDataStripCount;
     };
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
+TEST(FullPoolOutageTest, DiscardsAreCountedWhileDeletionsWaitForTheBucket) {
+    discard_in_outage(/*capacity_percent=*/110, /*is_expected_to_stay_full=*/false);
+}
+
+// The pool should no longer be full.
+TEST(FullPoolOutageTest, ExpectedFailureDiscardsAreCountedWhileTheLocalDisksAreFull) {
+    discard_in_outage(/*capacity_percent=*/95, /*is_expected_to_stay_full=*/true);
 }
 
 // A write should fail with ENOSPC, which is a violation. See journal/full-pool-after-bucket-outage.md.

@@ -5,29 +5,46 @@ namespace {
 
 using VolumeUsageTest = StoreFixture;
 
-TEST_F(VolumeUsageTest, LargeVolumeAtItsQuotaIsCountedAfterASmallDiscard) {
-    constexpr uint64_t kBlockCount = 260 * 1024;
-    start_store({.strip_size = kMiB, .write_buffer_size = 256 * kMiB, .is_encrypted = false});
-    const Buffer payload = Buffer::copy_from(Bytes(kMaxRecordPayload, 1));
-    for (uint64_t offset = 0; offset < kBlockCount * kBlockSize; offset += payload.size()) {
-        harness->write(kVolume, offset, payload);
-        if (offset % (128 * kMiB) == 0) harness->flush_records();
-    }
-    harness->flush_records();
-    simulation.run_for(2min);
-    const auto get_block_count = [this] {
-        return find_volume_usage(get_store().get_status().volumes, kVolume).block_count;
-    };
-    ASSERT_EQ(get_block_count(), kBlockCount);
+class LargeVolumeUsageTest : public StoreFixture {
+protected:
+    static constexpr uint64_t kBlockCount = 260 * 1024;
 
-    discard_blocks(0, 1);
-    harness->flush_records();
-    simulation.run_for(2min);
+    LargeVolumeUsageTest() {
+        start_store({.strip_size = kMiB, .write_buffer_size = 256 * kMiB, .is_encrypted = false});
+        const Buffer payload = Buffer::copy_from(Bytes(kMaxRecordPayload, 1));
+        for (uint64_t offset = 0; offset < kBlockCount * kBlockSize; offset += payload.size()) {
+            harness->write(kVolume, offset, payload);
+            if (offset % (128 * kMiB) == 0) harness->flush_records();
+        }
+        harness->flush_records();
+        simulation.run_for(2min);
+        EXPECT_EQ(get_block_count(), kBlockCount);
+        discard_blocks(0, 1);
+        harness->flush_records();
+        simulation.run_for(2min);
+    }
+    uint64_t get_block_count() { return find_volume_usage(get_store().get_status().volumes, kVolume).block_count; }
+    void report_full_volume() {
+        harness->pool_space = PoolSpace::make({{harness->pool_capacity}}, get_usage());
+        harness->pool_space->full_volumes = {kVolume};
+        simulation.run_for(1min);
+    }
+};
+
+TEST_F(LargeVolumeUsageTest, LargeVolumeAtItsQuotaIsCountedAfterASmallDiscard) {
     ASSERT_EQ(get_block_count(), kBlockCount) << "a volume that can write needs no scan for this change";
-    harness->pool_space = PoolSpace::make({{harness->pool_capacity}}, get_usage());
-    harness->pool_space->full_volumes = {kVolume};
-    simulation.run_for(1min);
+    report_full_volume();
     EXPECT_EQ(get_block_count(), kBlockCount - 1);
+}
+
+// The count should stay at kBlockCount - 1. The earlier one puts the volume at its quota again, until the next scan.
+TEST_F(LargeVolumeUsageTest, ExpectedFailureNewOwnerDoesNotCountADiscardedBlock) {
+    report_full_volume();
+    ASSERT_EQ(get_block_count(), kBlockCount - 1);
+    harness->pool_space->full_volumes.clear();
+    harness->crash_owners();
+    ASSERT_TRUE(simulation.run_until([this] { return !get_store().get_status().are_volumes_uncounted; }));
+    EXPECT_EQ(get_block_count(), kBlockCount);
 }
 
 // No pass can end, so the live bytes stay as they were before the discard or the drop.
