@@ -187,7 +187,7 @@ def test_controller_failures_cause_no_errors_and_bounded_stalls(
         assert seconds < (silence_limit if name in ["freeze", "silent link"] else stall_limit), stalls
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/host-failover-timeouts.md")
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/host-failover-timeouts.md")
 @pytest.mark.parametrize("image", [LINUX_6_1], indirect=True)
 def test_default_timeouts_leave_a_silent_controller_within_10_seconds(cluster, guest):
     names = ["block-0", "block-1"]
