@@ -39,6 +39,7 @@ class Snapshot(TypedDict):
     id: int
     size_bytes: int
     creation_time: str
+    lock_end_time: str | None
     is_attached: bool
     labels: dict[str, str]
 
@@ -111,13 +112,17 @@ class ArraySession:
     def list_hosts(self) -> list[Host]:
         return list(self.send_request("GET", "hosts"))
 
+    def list_granted_names(self) -> set[str]:
+        """Returns the names of the volumes and snapshots that are granted to any host."""
+        return {name for host in self.list_hosts() for name in host["volumes"]}
+
     def delete_object(self, path: str, affected_objects: Sequence[Volume | Snapshot], **parameters: object) -> None:
         """Deletes a volume or snapshot. The array refuses that if one of `affected_objects` has a client.
 
         It also refuses while one controller does not report its clients. No other machine can be a client of an
         object without a grant, so the deletion of such objects is forced unless a client is known.
         """
-        granted_names = {name for host in self.list_hosts() for name in host["volumes"]}
+        granted_names = self.list_granted_names()
         if not any(entry["is_attached"] or entry["name"] in granted_names for entry in affected_objects):
             parameters["force"] = "true"
         self.send_request("DELETE", f"{path}?{urllib.parse.urlencode(parameters)}".removesuffix("?"))

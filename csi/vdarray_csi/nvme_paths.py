@@ -24,8 +24,9 @@ class NvmePath:
         """Returns "" if this kernel lacks the attribute."""
         return (self.directory / name).read_text().strip() if (self.directory / name).exists() else ""
 
-    def has_secret(self) -> bool:
-        return self.read_attribute("dhchap_secret") not in ("", "none")
+    def has_grants_of(self, other: "NvmePath") -> bool:
+        """A connection that predates its host's secret gets no later grant. It can have proved a removed secret."""
+        return other.read_attribute("dhchap_secret") in ("", "none", self.read_attribute("dhchap_secret"))
 
     def list_namespace_ids(self) -> set[int]:
         """Returns those that the kernel's last scan has found. A path is live before its first scan."""
@@ -52,8 +53,7 @@ class NvmePath:
 
 def are_namespaces_revoked(namespace_ids: set[int], path: NvmePath, live_paths: Sequence[NvmePath]) -> bool:
     """Returns True only if a live path reports each of `namespace_ids`, which `path` has, as inactive."""
-    # A connection that predates its host's secret also reports the later grants as inactive.
-    queried_paths = [live_path for live_path in live_paths if live_path.has_secret() or not path.has_secret()]
+    queried_paths = [live_path for live_path in live_paths if live_path.has_grants_of(path)]
     return all(queried_paths and queried_paths[0].is_namespace_inactive(namespace_id) for namespace_id in namespace_ids)
 
 

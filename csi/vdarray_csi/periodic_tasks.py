@@ -59,11 +59,13 @@ class CloneSnapshotCollector:
         self._snapshot_ids = self._client.run_operation(self._delete_known_snapshots)
 
     def _delete_known_snapshots(self, session: ArraySession) -> set[int]:
-        """Returns the ids of all temporary snapshots."""
+        """Returns the ids of all temporary snapshots. Only a user locks or grants one, and that keeps it."""
         snapshots = [snapshot for snapshot in session.list_snapshots()
                      if is_managed(snapshot["labels"]) and CLONE_LABEL in snapshot["labels"]]
+        granted_names = session.list_granted_names() if snapshots else set()
         for snapshot in snapshots:
-            if snapshot["id"] in self._snapshot_ids and not snapshot["is_attached"]:
+            is_used = snapshot["is_attached"] or snapshot["lock_end_time"] or snapshot["name"] in granted_names
+            if snapshot["id"] in self._snapshot_ids and not is_used:
                 LOGGER.info("deleting the snapshot %s of an interrupted clone", snapshot["name"])
                 session.delete_snapshot(snapshot)
         return {snapshot["id"] for snapshot in snapshots}

@@ -373,18 +373,38 @@ def test_an_interrupted_clone_is_completed(plugin, shared_cluster):
     assert shared_cluster.run_json("snapshot", "list", "template") == []
 
 
-def test_the_snapshot_of_an_abandoned_clone_is_deleted(plugin, shared_cluster, monkeypatch, tmp_path):
+@pytest.fixture
+def clone_snapshot_collector(shared_cluster, monkeypatch, tmp_path):
     tasks = import_plugin_module("periodic_tasks", monkeypatch, tmp_path)
     client = tasks.ArrayClient(get_endpoints(shared_cluster).split(","), shared_cluster.directory / "admin.token", None)
-    collector = tasks.CloneSnapshotCollector(client)
+    return tasks.CloneSnapshotCollector(client)
+
+
+def create_clone_snapshot(cluster, name, volume_name):
+    cluster.run_cli("snapshot", "create", name, volume_name, "--label=managed-by=csi", "--label=csi/clone=target")
+
+
+def test_the_snapshot_of_an_abandoned_clone_is_deleted(plugin, shared_cluster, clone_snapshot_collector):
     plugin.call_method("CreateSnapshot", name="kept", source_volume_id=plugin.create_volume("abandoned"))
     for new_names, expected_names in [(["clone-1", "clone-2"], {"clone-1", "clone-2"}), (["clone-3"], {"clone-3"})]:
         for name in new_names:
-            shared_cluster.run_cli("snapshot", "create", name, "abandoned", "--label=managed-by=csi",
-                                   "--label=csi/clone=target")
-        collector.delete_abandoned_snapshots()
+            create_clone_snapshot(shared_cluster, name, "abandoned")
+        clone_snapshot_collector.delete_abandoned_snapshots()
         snapshots = shared_cluster.run_json("snapshot", "list", "abandoned")
         assert {snapshot["snapshot"] for snapshot in snapshots} == {"kept", *expected_names}
+
+
+def test_a_clone_snapshot_is_kept_while_it_is_locked_or_granted(clone_snapshot_collector, shared_cluster):
+    shared_cluster.create_volumes("retained")
+    for name in ["clone-locked", "clone-granted", "clone-unused"]:
+        create_clone_snapshot(shared_cluster, name, "retained")
+    shared_cluster.run_cli("snapshot", "lock", "clone-locked", "--for", "1d")
+    shared_cluster.run_cli("host", "add", "backup-server", "--nqn", "nqn.2027-01.test:backup-server")
+    shared_cluster.run_cli("host", "grant", "backup-server", "retained@clone-granted")
+    for _ in range(2):
+        clone_snapshot_collector.delete_abandoned_snapshots()
+    snapshots = shared_cluster.run_json("snapshot", "list", "retained")
+    assert {snapshot["snapshot"] for snapshot in snapshots} == {"clone-locked", "clone-granted"}
 
 
 @pytest.mark.xfail(strict=False, reason="only the label managed-by or a managed volume protects a host from --prune")

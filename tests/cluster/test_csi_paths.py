@@ -126,12 +126,15 @@ def test_a_path_is_deleted_only_after_a_live_path_has_scanned_its_granted_volume
         assert node.try_remove_earlier_device(monkeypatch) == expected_names
 
 
-@pytest.mark.parametrize("identify_status, secret", [(INTERNAL_PATH_ERROR, "none"), (0, "DHHC-1")])
-def test_a_path_is_kept_if_the_live_path_cannot_confirm_a_revocation(node, monkeypatch, identify_status, secret):
+@pytest.mark.parametrize("identify_status, secret, live_secret, expected_names", [
+    (INTERNAL_PATH_ERROR, "none", "none", []), (0, "new", "none", []), (0, "new", "removed", []),
+    (0, "new", "new", ["nvme0"]), (0, "none", "new", ["nvme0"])])
+def test_a_path_is_kept_if_the_live_path_cannot_confirm_a_revocation(node, monkeypatch, identify_status, secret,
+                                                                     live_secret, expected_names):
     node.add_path(0, "connecting", [1, 2], dhchap_secret=secret)
-    node.add_path(1, "live", [], dhchap_secret="none")
+    node.add_path(1, "live", [], dhchap_secret=live_secret)
     node.identify_status = identify_status
-    assert node.try_remove_earlier_device(monkeypatch) == []
+    assert node.try_remove_earlier_device(monkeypatch) == expected_names
 
 
 def test_a_reconnecting_path_is_replaced_only_after_the_revocation_of_the_monitored_volume(node):
