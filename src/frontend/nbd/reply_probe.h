@@ -11,12 +11,15 @@ public:
     // Returns nullopt once the bytes that all replies share are sent. The first byte selects the next reply's format.
     std::optional<uint8_t> take_next_byte(bool is_structured) {
         if (sent_size_ == 0) is_structured_ = is_structured;
-        if (sent_size_ == (is_structured_ ? kStructuredPrefixSize : kSimplePrefixSize)) return std::nullopt;
+        if (get_remaining_size() == 0) return std::nullopt;
         const size_t index = sent_size_++;
         return is_structured_ ? get_object_bytes(StructuredReply{})[index] : get_object_bytes(SimpleReply{})[index];
     }
     // Returns the number of bytes that the next reply must omit.
     size_t get_sent_size() const { return sent_size_; }
+    size_t get_remaining_size() const {
+        return (is_structured_ ? kStructuredPrefixSize : kSimplePrefixSize) - sent_size_;
+    }
     bool is_simple_reply_started() const { return sent_size_ > 0 && !is_structured_; }
     bool is_structured_reply_started() const { return sent_size_ > 0 && is_structured_; }
 

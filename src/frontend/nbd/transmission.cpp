@@ -22,6 +22,8 @@ constexpr size_t kMaxWaitingReadCount = 256;
 constexpr size_t kMaxOvertakingReadCount = 64;  // That pass the oldest waiting read.
 constexpr Duration kFirstProbeDelay = 1s;       // Doubles with each probe.
 constexpr Duration kMaxAcknowledgementPollInterval = 16ms;
+// A liveness proof needs one probe byte, and repeats after a write of the previous writer or a change of owner.
+constexpr size_t kProofProbeReserveSize = 3;
 constexpr Duration kMoveTimeout = 1500ms;  // For the started requests to end before a change of worker.
 constexpr Duration kMoveRetryInterval = 30s;
 // A revocation can end a structured read reply only between two chunks.
@@ -218,7 +220,9 @@ private:
     void probe_paused_client() {
         if (!is_open() || !is_header_waiting_) return;
         check_receive_state();
-        const bool should_probe = request_count_ > 0 && structured_request_count_ == 0 && !has_peer_closed();
+        const bool is_probe_reserved = needs_liveness_proof() && probe_.get_remaining_size() <= kProofProbeReserveSize;
+        const bool should_probe =
+            request_count_ > 0 && structured_request_count_ == 0 && !has_peer_closed() && !is_probe_reserved;
         if (!should_probe || try_send_probe(/*is_structured=*/false)) start_probe_timer();
     }
 

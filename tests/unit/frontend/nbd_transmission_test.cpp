@@ -199,6 +199,22 @@ TEST_F(NbdTransmissionTest, AbandonedFirstWriteDoesNotOverwriteItsRetryOnThePrev
     EXPECT_EQ(writer.write_data(0, block), Error::kNone);
 }
 
+TEST_F(NbdTransmissionTest, FirstWriteReplacesThePreviousWriterAfterALongPauseOfItsInput) {
+    array.is_requiring_proofs = true;
+    ASSERT_EQ(open_client().write_data(0, block), Error::kNone);
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    client.send_request(Command::kWrite, 0, kMaxTransferSize, Bytes(kMaxTransferSize));
+    client.send_request(Command::kWrite, 0, kMiB, Bytes(kMiB));
+    EXPECT_TRUE(client.stream.wait_for_input(2s));
+    simulation.run_for(10min);
+    array.resume_requests();
+    for (const uint64_t cookie : {1, 2}) {
+        EXPECT_EQ(client.stream.receive_bytes(sizeof(SimpleReply)),
+                  copy_bytes(get_object_bytes(SimpleReply{.cookie = cookie})));
+    }
+}
+
 TEST_F(NbdTransmissionTest, ProbeOfAFirstWriteHoldsNoStructuredRead) {
     array.is_requiring_proofs = true;
     ASSERT_EQ(open_client().write_data(0, block), Error::kNone);
