@@ -262,13 +262,19 @@ TEST_P(LocalCheckpointTest, ExpectedFailureNewDataCannotExceedTheCapacityInAnOut
     static constexpr uint64_t kCapacity = 2 * kMiB;
     const auto steps = [](Script& script) {
         RecordedConnection* connection = script.connect(0);
+        const auto write_data = [&](uint64_t size) {
+            const uint64_t end_offset = connection->get_volume().size_bytes;
+            for (uint64_t offset = end_offset - size; offset < end_offset; offset += kMaxRecordPayload) {
+                const auto reply = connection->submit({BlockOperation::kWrite, offset, kMaxRecordPayload});
+                ASSERT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, kProgressTimeout));
+                script.wait_for(200ms);
+            }
+            script.wait_for(5s);
+        };
+        write_data(kCapacity / 2);
         script.set_bucket_reachable(false);
-        const uint64_t end_offset = connection->get_volume().size_bytes;
-        for (uint64_t offset = end_offset - 2 * kCapacity; offset < end_offset; offset += kMaxRecordPayload) {
-            const auto reply = connection->submit({BlockOperation::kWrite, offset, kMaxRecordPayload});
-            ASSERT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, kProgressTimeout));
-            script.wait_for(500ms);
-        }
+        for (int count = 0; count < 2; ++count) write_data(kCapacity / 2);
+        write_data(kCapacity * 3 / 2);
     };
     run_steps(steps, 1s, [](Tunables& tunables) {
         tunables.workload.active_size = 2 * kCapacity;

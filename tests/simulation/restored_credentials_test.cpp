@@ -252,6 +252,8 @@ TEST_F(RestoredCredentialsTest, ExpectedFailureSurvivingLoopbackClientCannotWrit
 
 TEST_F(RestoredCredentialsTest, ExpectedFailureSurvivingNbdClientCannotReconnectIfTheCatalogIsFull) {
     update_catalog([](Catalog& catalog) {
+        for (int index = 0; index < 200; ++index)
+            RETURN_IF_ERROR(add_host(catalog, fmt::format("host{}", index), "", {fmt::format("10.2.0.{}", index + 1)}));
         std::string& padding = catalog.hosts["padding"].nqn;
         padding.resize(kMiB);  // The length prefixes then have their final size.
         padding.resize(kMiB + kMaxGrowingCatalogSize - encode_catalog(catalog).size());

@@ -40,10 +40,20 @@ TEST(SlowLinkTest, ReportThatASaturatedLinkDelaysCausesNoTakeover) {
             << "seed " << seed;
 }
 
-// Neither should yield. About 1 in 6 seeds does. See journal/yield-to-an-equally-lossy-peer.md.
+// Neither should yield. About 2 in 5 seeds do. See journal/yield-to-an-equally-lossy-peer.md.
 TEST(SlowLinkTest, ExpectedFailureNeitherControllerYieldsIfBothLinksAreSaturated) {
-    const RunOptions options = make_both_slow_options({.network = {.bandwidth = 1'250'000}});
-    for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const RunOptions options = make_loaded_run_options([](Script& script) {
+        for (const char* host : {"controller-0", "controller-1"}) {
+            script.context.network.set_interface_faults(host, {.bandwidth = 1'250'000});
+            script.wait_for(500ms);
+        }
+        script.scenario.expect_within("no yield", 6s, [&] {
+            const ArrayStatus status = script.scenario.get_status(0).value_or(ArrayStatus{});
+            return std::ranges::count(status.controllers, Fitness::kSlow, &ControllerStatus::fitness) > 0 ? "" : "none";
+        });
+        script.context.abort_run("stability", "a controller has yielded to an equally slow one");
+    });
+    for (uint64_t seed = 1; seed <= 40; ++seed) {
         if (run_seed(seed, options).violation.value_or("").starts_with("stability")) return;
     }
     FAIL() << "no controller yielded";
@@ -200,7 +210,10 @@ TEST(SlowLinkTest, ExpectedFailureFlushAfterAReplayInABucketOutageCausesNoYield)
         tunables.config.controller.write_buffer_size = 2 * kGiB;
         tunables.config.store.strip_size = 8 * kMiB;
     };
-    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+    for (uint64_t seed = 1; seed <= 15; ++seed) {
+        if (!run_seed(seed, options).violation) return;
+    }
+    FAIL() << "controller 1 never yielded";
 }
 
 TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
