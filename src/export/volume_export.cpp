@@ -17,9 +17,20 @@ constexpr size_t kWindowBlockCount = size_t{4} << 20;
 constexpr int kMaxAttemptCount = 3;
 constexpr Duration kRestorePointPollInterval = 250ms;
 constexpr Duration kRestorePointTimeout = 20s;  // In addition to store.flush_age.
+constexpr Duration kCatalogSearchTimeout = 30s;
 
 bool selects_newest_point(const ArraySelection& selection) {
     return selection.hold_name.empty() && !selection.max_time_ms && !selection.skips_incomplete_points;
+}
+
+// An export from the replica must succeed while the first bucket fails, even if that bucket still answers listings.
+Task<ArraySummary> search_later_catalogs(Runtime runtime, ArraySummary array) {
+    std::optional<ArraySummary> searched =
+        co_await await_with_timeout(search_conflicting_arrays(runtime, array), kCatalogSearchTimeout);
+    if (searched) co_return *std::move(searched);
+    spdlog::warn("the other buckets were not read within {} s, so a later reuse of the name is not detected",
+                 kCatalogSearchTimeout / 1s);
+    co_return array;
 }
 
 class VolumeExport {
@@ -75,7 +86,7 @@ private:
                 timeout += config_.replica.interval;
                 // A replica has no copy of the catalog.
                 if (selects_newest_point(options_.selection) && !options_.selection.bucket.empty())
-                    copies->front() = co_await search_conflicting_arrays(runtime, copies->front());
+                    copies->front() = co_await search_later_catalogs(runtime, copies->front());
             }
             const SelectedState& selected = copies->front().selected;
             const Result<bool> is_outdated = is_name_outdated(selected);

@@ -386,6 +386,20 @@ TEST_F(ExportNameTest, ReusedSnapshotNameNeverGivesThePreviousSnapshotOfTheRepli
     EXPECT_EQ(try_to_export(options).value().size_bytes, 2 * kMiB);
 }
 
+TEST_F(ExportNameTest, ExportFromTheReplicaDoesNotWaitForAFirstBucketThatAnswersOnlyListings) {
+    copy_to_replica();
+    replace_nodes();
+    bucket.faults.denials.push_back({.operation = ObjectOperation::kGet, .is_silent = true});
+    const Duration original_timeout = std::exchange(bucket.timeout, 20s);
+    const uint64_t start_time_ms = get_time_ms();
+    EXPECT_EQ(try_to_export({"blank", {.bucket = "replica"}}).value().size_bytes, kMiB);
+    EXPECT_LT(get_time_ms() - start_time_ms, 35s / 1ms);
+    bucket.timeout = original_timeout;
+    bucket.faults.denials.clear();
+    ASSERT_TRUE(try_to_restore().ok());
+    run_controllers();
+}
+
 TEST_F(ExportNameTest, VolumeThatOnlyAHoldKeepsHasNeitherGrantsNorTheNameOfAnExistingVolume) {
     update_catalog([](Catalog& catalog) {
         RETURN_IF_ERROR(add_host(catalog, "db", "", {"10.1.0.1"}));
