@@ -27,7 +27,7 @@ def test_up_describes_detached_nodes_with_private_files(cluster):
     assert all(os.getpgid(pid) == pid for pid in get_pids(cluster).values())
     for pid in get_pids(cluster).values():
         os.kill(pid, signal.SIGHUP)
-    assert cluster.get_status()["health"] == "healthy"
+    cluster.wait_until_healthy()  # Nothing restarts a node that exits.
     assert [path for path in cluster.directory.rglob("*") if path.stat().st_mode & 0o077] == []
 
 

@@ -258,7 +258,8 @@ def test_nodes_of_the_old_array_that_return_harm_nothing(make_cluster):
     cluster.start_node(DRIVES[0])
     append_to_volumes(cluster, contents)
     verify_volumes(cluster, contents)
-    assert DRIVES[0] in get_problem_text(cluster.wait_for_health("degraded"))
+    cluster.wait_for_status(lambda status: status["health"] == "degraded" and DRIVES[0] in get_problem_text(status),
+                            f"the array is degraded and a problem names {DRIVES[0]}")
     assert all(verify_bucket(cluster, "--array-id", array_id)["is_whole"] for array_id in [old_id, new_id])
 
 

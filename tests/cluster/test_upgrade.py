@@ -136,7 +136,8 @@ def test_old_release_is_refused_after_the_documented_upgrade(make_cluster):
     run_command("bash", "-c", SCRIPT_PRELUDE + script.replace("00..13", "00..06"), env=environment)
 
     cluster.kill_nodes("drive-05")
-    cluster.wait_for_health("degraded")
+    cluster.wait_for_status(lambda status: (status["health"], status["drives"][5]["state"]) == ("degraded", "down"),
+                            "the array is degraded and drive-05 is down")
     assert "unknown: drive-05; start them, or use --force" in get_finalization_error(cluster)
     cluster.run_cli("array", "upgrade", "finalize", "--force", binary=NEXT_BINARY)
     assert "cannot be reversed" in cluster.get_cli_error("array", "upgrade", "check")

@@ -92,7 +92,8 @@ def test_check_names_the_nodes_that_cannot_restart(make_cluster, segment_width):
     assert "one at a time" in cluster.run_cli("array", "upgrade", "check").stdout
     assert "has no node" in cluster.get_cli_error("array", "upgrade", "check", "drive-99")
     cluster.kill_nodes("drive-00")
-    cluster.wait_for_health("degraded")
+    cluster.wait_for_status(lambda status: (status["health"], status["drives"][0]["state"]) == ("degraded", "down"),
+                            "the array is degraded and drive-00 is down")
     assert list_blocked_nodes() == []
 
     key = cluster.key_path.read_text()
