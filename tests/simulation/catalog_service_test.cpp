@@ -430,6 +430,39 @@ TEST(DeletionServiceTest, ExpectedFailureLowerCapacityIsAcceptedDuringContinuous
     expect_no_violation({.steps = steps, .flush_age = 200ms});
 }
 
+// Deletes `deleted_name` from a family of "origin" with 14 MiB and its "clone" with 14 MiB more, and then fills the
+// pool in a bucket outage. Returns whether the stores still admit writes.
+bool are_writes_admitted_after_deletion(Script& script, const std::string& deleted_name) {
+    set_data_capacity(script, 8 * kMiB);
+    const VolumeId origin_id = create_volume(script, "origin");
+    create_volume(script, "growing");
+    write_random_data(script, "origin", 0, 14 * kMiB);
+    take_snapshot(script, "s", origin_id);
+    update_catalog(script, [](Catalog& catalog) { return clone_snapshot(catalog, "origin@s", "clone"); });
+    write_random_data(script, "clone", 14 * kMiB, 28 * kMiB);
+    delete_volume(script, read_catalog(script)->find_volume(deleted_name)->id);
+    script.set_bucket_reachable(false);
+    write_random_data(script, "growing", 0, 5 * kMiB);
+    for (uint64_t offset = 5 * kMiB; offset < 12 * kMiB && !is_pool_full(get_pool_space(script));
+         offset += kMaxRecordPayload)
+        write_random_data(script, "growing", offset, offset + kMaxRecordPayload);
+    EXPECT_TRUE(is_pool_full(get_pool_space(script)));
+    const bool is_full = script.scenario.get_status(0).value().shards.at(0).is_full;
+    script.set_bucket_reachable(true);
+    set_data_capacity(script, 64 * kMiB);
+    return !is_full;
+}
+
+TEST(DeletionServiceTest, BlocksThatACloneKeepsAdmitNoWritesInAnOutage) {
+    const auto steps = [](Script& script) { EXPECT_FALSE(are_writes_admitted_after_deletion(script, "origin")); };
+    expect_no_violation({.steps = steps, .flush_age = 200ms, .log_size = 64 * kMiB});
+}
+
+TEST(DeletionServiceTest, BlocksOfADeletedCloneAdmitWritesInAnOutage) {
+    const auto steps = [](Script& script) { EXPECT_TRUE(are_writes_admitted_after_deletion(script, "clone")); };
+    expect_no_violation({.steps = steps, .flush_age = 200ms, .log_size = 64 * kMiB});
+}
+
 TEST(DeletionServiceTest, StalledShardDelaysNoPurgeOfAnotherShard) {
     const auto steps = [](Script& script) {
         std::map<size_t, VolumeId> ids;  // By drive group.

@@ -1,10 +1,12 @@
 #include "controller/control_plane/status_collector.h"
 
+#include <map>
 #include <set>
 
 #include "catalog/snapshot_locks.h"
 #include "catalog/space_limits.h"
 #include "catalog/volume_deletion.h"
+#include "catalog/volume_edits.h"
 #include "controller/pool_status.h"
 
 namespace vdarray {
@@ -17,17 +19,28 @@ bool has_local_checkpoint(const ControllerReport* report) {
 // Returns the live bytes that running purges free, and those that early purges can free.
 uint64_t estimate_purgeable_bytes(const StatusCollector& collector, const Catalog& catalog, const PoolSpace& pool,
                                   const std::set<VolumeId>& locked_ids) {
-    const auto get_used_bytes = [&](const Volume& volume) {
+    const auto get_family = [&](const Volume& volume) {
+        return catalog.version_tree->get_family(volume.get_dataset().branch);
+    };
+    std::map<FamilyId, VolumeId> max_remaining_ids;
+    for (const Volume* volume : list_volume_entries(catalog)) {
+        if (volume->is_snapshot() || (!catalog.find_volume(volume->id) && !locked_ids.contains(volume->id))) continue;
+        VolumeId& max_id = max_remaining_ids[get_family(*volume)];
+        max_id = std::max(max_id, volume->id);
+    }
+    // A shared block counts for the volume with the lowest id, so a remaining volume with a higher id can keep it.
+    const auto get_freed_bytes = [&](const Volume& volume) -> uint64_t {
+        if (max_remaining_ids[get_family(volume)] > volume.id) return 0;
         return collector.get_volume_usage(volume.shard, volume.id).used_bytes;
     };
     uint64_t size = 0;
     for (const auto& [id, volume] : catalog.volumes) {
-        if (volume.is_deleting && !volume.is_snapshot()) size += get_used_bytes(volume);
+        if (volume.is_deleting && !volume.is_snapshot()) size += get_freed_bytes(volume);
     }
     // A dropped volume has no usage, and its blocks count as released.
     if (catalog.is_reclaiming_space) size = std::max(size, pool.usage.released_bytes);
     for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
-        if (!locked_ids.contains(deleted.volume.id)) size += get_used_bytes(deleted.volume);
+        if (!locked_ids.contains(deleted.volume.id)) size += get_freed_bytes(deleted.volume);
     }
     return size;
 }
