@@ -152,6 +152,26 @@ TEST_F(DamagedBackupTest, PartialHoldIsTakenAgainAfterAFurtherLoss) {
     EXPECT_EQ(point.count_missing_strips(), 0);
 }
 
+// The restore should report the corrupt strip, because the hold has not checked it. See docs/recovery.md.
+TEST_F(DamagedBackupTest, ExpectedFailureRestoreChecksAHoldWhoseVerificationWasCancelled) {
+    write_volume("v0");
+    update_catalog([&](Catalog& catalog) {
+        RETURN_IF_ERROR(add_hold(catalog, context.client.random.generate_id(), "nightly", get_time_ms()));
+        catalog.holds.begin()->second.is_verification_cancelled = true;
+        return Status();
+    });
+    context.wait_for(20s);
+    ASSERT_EQ(array.get_catalog()->holds.begin()->second.state, HoldState::kPartial);
+    replace_nodes();
+    for (const StripKey& key : list_first_shard_strips()) {
+        if (key.drive == 0) flip_bit(format_object_key(key), bucket.objects.at(format_object_key(key)).size() / 2);
+    }
+    ASSERT_GT(inspect_bucket({.hold_name = "nightly"}).value().count_missing_strips(), 0);
+    const RestorePoint point = try_to_restore({{.hold_name = "nightly"}}).value().source;
+    EXPECT_THAT(point.list_volume_names(&InspectedVolume::is_degraded), IsEmpty());
+    EXPECT_EQ(point.count_missing_strips(), 0);
+}
+
 TEST_F(DamagedBackupTest, RestoredVolumeCannotGrowOverItsEarlierWrites) {
     write_volume("v0");
     replace_nodes();
