@@ -8,4 +8,6 @@
   destroyed, whose previous snapshot is the right answer.
 - **Cost.** In a bucket outage, a name that the bucket can still resolve to another snapshot cannot be reused. Other names and schedules are
   unaffected, and a name whose deletion is already in the bucket no longer waits.
+- **Limit.** A snapshot of any volume that was ever renamed or undeleted also blocks its name for other volumes in an outage, because the
+  catalog keeps only the last earlier name, and not the revision of the rename.
 - **Tests.** `ExportNameTest`.

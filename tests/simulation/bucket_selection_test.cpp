@@ -453,6 +453,19 @@ TEST_F(ExportNameTest, OnlyASnapshotWhoseNameTheBucketStillHasIsRefusedInAnOutag
     EXPECT_EQ(try_to_export({"blank@daily"}).value().size_bytes, 2 * kMiB);
 }
 
+// The bucket has the rename, so the name is not ambiguous. The array does not record which renames the bucket has.
+TEST_F(ExportNameTest, ExpectedFailureSnapshotNameOfARenamedVolumeIsUsableInAnOutage) {
+    update_catalog([](Catalog& catalog) { return change_volume(catalog, "v0", {.name = "renamed"}); });
+    update_catalog([&](Catalog& catalog) {
+        return request_snapshot(catalog, "daily", {catalog.find_volume("renamed")->id}, get_time_ms());
+    });
+    context.wait_for(10s);
+    ASSERT_TRUE(array.get_catalog()->find_snapshot("renamed@daily").has_value());
+    bucket.faults.is_unreachable = true;
+    EXPECT_TRUE(try_to_create_snapshot("weekly"));
+    EXPECT_FALSE(try_to_create_snapshot("daily"));
+}
+
 TEST_F(ExportNameTest, SnapshotNameCanBeReusedInAnOutageThatFollowsItsDeletion) {
     create_snapshot();
     delete_daily_snapshot();
