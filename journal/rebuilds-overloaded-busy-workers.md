@@ -43,4 +43,7 @@ Every answered read lowers it by a thousandth of that.
 **Cost.** Just after such load, the first reads of a paused drive wait up to 20 ms. The read p99 of `pause-200ms-reads` was 7.2, 3.4 and 9.5 ms,
 against 12.1, 4.6 and 9.0 ms in 0.6. That of `read-mix` was 3.5, 4.5 and 18.8 ms, against 27.9, 4.4 and 25.0 ms.
 
+An independent model tester found the bad case: with all drives pausing for 30 ms in turn, read p99 is 20 ms, against 1.4 ms in 0.6. The delay falls
+with each read and not with time, so at 200 reads/s a drive that is 15 ms slow is not avoided for a while afterwards.
+
 **Test.** `StripReadTest.BriefDelaysOfAllDrivesInTurnCauseFewRebuilds`.

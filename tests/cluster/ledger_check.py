@@ -257,6 +257,7 @@ def test_a_database_on_two_shards_starts_from_a_restore_after_the_loss_of_all_no
 
     with AttachedGuest(image, cluster) as guest:
         guest.connect_paths()
+        guest.forward_port(database.port)
         create_database(guest, guest.wait_for_device("data"), guest.wait_for_device("wal"))
         start_server(guest, database)
         database.run_program("pgbench", "--initialize", "--init-steps=dtGvp")
@@ -281,6 +282,7 @@ def test_a_database_on_two_shards_starts_from_a_restore_after_the_loss_of_all_no
     assert select_volumes(report, "complete") == ["data", "wal"]
     with AttachedGuest(image, cluster.start()) as guest:
         guest.connect_paths()
+        guest.forward_port(database.port)
         restart_server(guest, database)
         check_ledger(database, cluster.scratch_directory, get_instant(report))
         print(guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && pg_checksums --check -D /mnt/data"))

@@ -28,10 +28,16 @@ def test_latency_of_a_limited_volume_is_what_its_client_measures(shared_cluster,
     shared_cluster.run_cli("volume", "limit", name, "--iops", 60)
     with run_queued_load(shared_cluster, name, operation, queue_depth, request_size, controller=1) as latencies:
         wait_until(lambda: len(latencies) > 2.5 * queue_depth, "the queue has reached its steady state")
-        traffic = shared_cluster.get_status()["traffic"]
-        volume_traffic = fetch_json(shared_cluster, f"/v1/volumes/{name}")["traffic"]
+
+        # The count is of one instant, at which the requests can be waiting for a delayed thread instead of the limit.
+        def get_throttled_reports():
+            reports = [fetch_json(shared_cluster, path)["traffic"] for path in ("/v1/status", f"/v1/volumes/{name}")]
+            text = shared_cluster.run_cli("status").stdout
+            is_throttled = all(report["throttled_request_count"] for report in reports) and "throttled)" in text
+            return (*reports, text) if is_throttled else None
+
+        traffic, volume_traffic, status_text = wait_until(get_throttled_reports, "requests are reported as throttled")
         client_latency = statistics.median(latencies[-queue_depth:])
-        status_text = shared_cluster.run_cli("status").stdout
     assert client_latency > 1.5
     assert traffic["slowest_volumes"][0]["name"] == name
     assert traffic[f"{operation}_mean_seconds"] == pytest.approx(client_latency, rel=0.25)
