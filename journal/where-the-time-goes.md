@@ -9,8 +9,8 @@ held its rate and verified its data. Separate machines were not measured, and ne
 |---|---|---|---|
 | Load | 250,000 writes/s | 125,000 requests/s, and 408 MB/s of bulk transfers | 250,000 writes/s, 8.3 GB unflushed |
 | Typical write; slowest 1% | 0.62; 2.46 ms | 0.98; 25.3 ms | 0.80; 7.2 ms, and 4.8 ms from 3 s on |
-| The limit | 0.84 ms at p99 | The same | A replay of 4.1 s |
-| Times the limit | 2.9 | 30 | 1.6 |
+| The limit | 0.84 ms at p99 | The same | A replay of 1.2 s |
+| Times the limit | 2.9 | 30 | 5.3 |
 | Phases | | | Writes resume at 0.17 s, all records are indexed at 0.53 s, replayed at 6.4 s and flushed at 8.7 s |
 | **Stages of all writes; of the slowest 1%, in us** | | | Not reported in a fault |
 | Waiting in the worker's socket | 81; **3,202** | 1,093; 7,362 | |
@@ -36,17 +36,16 @@ The times at which half and 90% of the shards had replayed were not recorded.
 ## The limits
 
 - **Latency.** A prototype of the acknowledgment path alone, with the same device model and rate on the same VM, had a p99 of 753, 849 and 838 us. It has no flush, encryption or fencing.
-- **Replay.** The log devices read 28.4 GB: 15.2 GB of payloads, which include writes after the failure, at a read amplification of 1.87. Seven devices of 1 GB/s need 4.1 s for that,
-  beside their appends. Without the amplification, 8.3 GB would need 1.2 s.
+- **Replay.** The failed controller's 7 log devices give 1 GB/s each, so 8.3 GB take 1.2 s if they do nothing else.
 
 ## Why the slowest are slowest, and what stands in the way
 
 - **`reference`: more work on one thread.** The devices and the drives are no slower for the slowest 1%. Those writes wait 3.2 ms until a worker that is 72% to 79% busy reads
   its socket, and the worst worker spends 6% of its time in iterations of over 200 us. With 10 workers, four runs had 0.92 to 1.49 ms. What fills those iterations was not profiled.
-- **`database`: the same, worse.** Workers are 84% to 91% busy, and a worker serves both the commits and the bulk transfers of its shards. The scheduler
-  then holds bulk traffic to half of its target. [Hedged rebuilds](rebuilds-overloaded-busy-workers.md) added to that load, and are now limited. With 10 workers the p99 is 3 to 11 ms.
-- **`controller-killed`: bytes read.** The replay reads 3.4 times the unflushed bytes from devices that also take the appends, into a pool that is 91% full.
-  No thread is saturated.
+- **`database`: the same, worse.** Workers are 84% to 91% busy, and a worker serves both the commits and the bulk transfers of its shards. Bulk traffic
+  reaches half of its target. [Hedged rebuilds](rebuilds-overloaded-busy-workers.md) added to that load, and are now limited. With 10 workers the p99 is 3 to 11 ms.
+- **`controller-killed`: bytes read.** In the whole phase, the survivor loaded 15.2 GB from the logs, for which the devices read 28.4 GB beside their appends. That would take
+  7 devices 4.1 s. The flush goes into a pool that is 91% full. No thread is saturated.
 
 The workers are busy, so the next step is to give them less to do: move the copies and encryption of bulk writes to other threads. That was not tried. Neither
 were hedging past a stalled append thread, and priority for appends on a saturated link.
