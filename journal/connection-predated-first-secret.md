@@ -11,7 +11,7 @@ conversion would fail I/O. Closing it at the next grant has the same effect at a
 
 **Test.** `NvmeAccessTest.AssociationThatPredatesTheFirstSecretGetsNoLaterGrantAndEndsWithThatSecret`.
 
-**A regression of the first fix**, found by an independent tester: an NBD connection kept depending on a secret that `--disable-authentication` had
+**A regression of the first fix**, found by an independent model tester: an NBD connection kept depending on a secret that `--disable-authentication` had
 removed, so the next `host add-secret` closed it. It now follows its host's oldest secret. See `NbdTransmissionTest.ConnectionWithoutASecretEndsOnlyWithARotation`.
 
 **Cost.** A converted host sees new volumes only on the paths that it has reconnected.

@@ -1,6 +1,6 @@
 # The CSI plugin never connected the path to a controller that had been silent
 
-**Found by** an independent tester, on Linux 6.12. A volume returned to a node while a controller was frozen, so the plugin deleted that path. If the controller
+**Found by** an independent model tester, on Linux 6.12. A volume returned to a node while a controller was frozen, so the plugin deleted that path. If the controller
 stayed frozen for 10 s more, the path never returned, and every volume of the node kept one path until the next staging.
 
 **Cause.** The frozen controller's kernel accepts the TCP connection, and the host's handshake times out with `EAGAIN`. For that error, the `write` of an

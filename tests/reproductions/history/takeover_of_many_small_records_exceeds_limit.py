@@ -2,7 +2,7 @@
 
 Trigger: during a bucket outage, a host sends 9 million scattered 4 KiB discards, as fstrim does on a fragmented file
 system. They take under 8 GB of log. The shard's owner is then killed. The write buffer has its default size.
-Expected (P5, and the brief's 8 GB takeover): another volume of that shard is read again within 10 s.
+Expected (P5, and the required 8 GB takeover): another volume of that shard is read again within 10 s.
 --control sends the same discards with the bucket running. Takes 2 to 3 minutes, 6 GiB of memory, and 21 GiB of disk
 in $HISTORY_ARRAY_DIRECTORY (default /var/tmp). Needs root, for a network namespace.
 """
