@@ -1,6 +1,6 @@
 # A drive's index can exceed the size of its log
 
-- **Found by** a model's review of the code. Open.
+- **Found by** a model's review of the code. [Fixed later](log-index-exceeded-memory.md), which replaced the test below.
 - **Symptom.** A 16 GiB log full of discards needs 19 GB of index entries (computed).
 - **Cause.** An entry takes 80 bytes, and the smallest fragment 72.
 - **Reverted attempt.** [A limit of 3 million records](takeover-of-many-small-records.md) halted writes in a plain bucket outage.

@@ -25,6 +25,17 @@ public:
         }
         return slowest;
     }
+    void read_while_drives_are_delayed_in_turn(Duration delay) {
+        for (uint64_t index = 0; index < 3000; ++index) {
+            const uint64_t segment = index % kSegmentCount;
+            const size_t strip_index = index % kNarrowDataStripCount;
+            const size_t drive = get_keys(segment)[strip_index].drive;
+            if (index % 11 == 0) set_drive_delay(drive, delay);
+            measure_read(segment, strip_index);
+            set_drive_delay(drive, 0ms);
+            simulation.run_for(5ms);
+        }
+    }
 
     const SegmentKeys keys = get_keys(0);
 };
@@ -162,20 +173,19 @@ TEST_F(StripReadTest, SuddenOverloadOfAllDrivesCausesFewRebuilds) {
 
 TEST_F(StripReadTest, BriefDelaysOfAllDrivesInTurnCauseFewRebuilds) {
     measure_slowest_read();
-    for (uint64_t index = 0; index < 3000; ++index) {
-        const uint64_t segment = index % kSegmentCount;
-        const size_t strip_index = index % kNarrowDataStripCount;
-        const size_t drive = get_keys(segment)[strip_index].drive;
-        if (index % 11 == 0) set_drive_delay(drive, 2ms);
-        measure_read(segment, strip_index);
-        set_drive_delay(drive, 0ms);
-        simulation.run_for(5ms);
-    }
+    read_while_drives_are_delayed_in_turn(2ms);
     EXPECT_LT(get_parity_read_count(), 20);
 
     for (int round = 0; round < 20; ++round) measure_slowest_read();
     drives[3]->get_process().pause();
     EXPECT_LT(measure_slowest_read(), 2ms);
+}
+
+TEST_F(StripReadTest, ExpectedFailureHedgeDelayFallsWhileNothingIsRead) {
+    read_while_drives_are_delayed_in_turn(10ms);
+    simulation.run_for(60s);
+    drives[3]->get_process().pause();
+    EXPECT_GT(measure_slowest_read(), 5ms) << "the bug is fixed: expect under 2 ms";
 }
 
 TEST_F(StripReadTest, ThreeSilentDrivesFallBackToTheObjectStore) {
