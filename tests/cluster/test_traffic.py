@@ -29,23 +29,24 @@ def test_latency_of_a_limited_volume_is_what_its_client_measures(shared_cluster,
     with run_queued_load(shared_cluster, name, operation, queue_depth, request_size, controller=1) as latencies:
         wait_until(lambda: len(latencies) > 2.5 * queue_depth, "the queue has reached its steady state")
 
-        # The count is of one instant, at which the requests can be waiting for a delayed thread instead of the limit.
-        def get_throttled_reports():
+        # A report covers 1 s, and its counts are of one instant. After a stall of the client or a node, its latencies
+        # differ from the median, and requests can wait for open requests or the congestion window instead of the limit.
+        def is_report_accurate():
             reports = [fetch_json(shared_cluster, path)["traffic"] for path in ("/v1/status", f"/v1/volumes/{name}")]
-            text = shared_cluster.run_cli("status").stdout
-            is_throttled = all(report["throttled_request_count"] for report in reports) and "throttled)" in text
-            return (*reports, text) if is_throttled else None
+            client_latency = statistics.median(latencies[-queue_depth:])
+            print(f"client_latency={client_latency}, reports={reports}")
+            for report in reports:
+                assert report["throttled_request_count"] <= report["waiting_request_count"] <= queue_depth
+            return (client_latency > 1.5
+                    and [volume["name"] for volume in reports[0]["slowest_volumes"][:1]] == [name]
+                    and reports[0][f"{operation}_mean_seconds"] == pytest.approx(client_latency, rel=0.25)
+                    and all(0.75 * client_latency < (report[f"{operation}_p99_seconds"] or 0) <= max(latencies)
+                            and (report["oldest_waiting_seconds"] or 0) > 0.75 * client_latency
+                            and report["throttled_request_count"] > 0 for report in reports))
 
-        traffic, volume_traffic, status_text = wait_until(get_throttled_reports, "requests are reported as throttled")
-        client_latency = statistics.median(latencies[-queue_depth:])
-    assert client_latency > 1.5
-    assert traffic["slowest_volumes"][0]["name"] == name
-    assert traffic[f"{operation}_mean_seconds"] == pytest.approx(client_latency, rel=0.25)
-    for figures in (traffic, volume_traffic):
-        assert 0.75 * client_latency < figures[f"{operation}_p99_seconds"] <= max(latencies)
-        assert figures["oldest_waiting_seconds"] > 0.75 * client_latency
-        assert 0 < figures["throttled_request_count"] <= figures["waiting_request_count"] <= queue_depth
-    assert re.search(rf"Slowest +{name} \(.* s, throttled\)", status_text)
+        wait_until(is_report_accurate, "the reports match the client's latency", interval=1)
+        wait_until(lambda: re.search(rf"Slowest +{name} \(.* s, throttled\)", shared_cluster.run_cli("status").stdout),
+                   "`status` shows the volume as throttled")
     shared_cluster.wait_for_status(lambda status: status["traffic"]["waiting_request_count"] == 0, "nothing waits")
 
 
